@@ -1,4 +1,4 @@
-/* Deputies (D1 to D4): the processes that a record names vouch in the place of a look at the gate.
+/* Deputies (D1 to D5): the processes that a record names vouch in the place of a look at the gate.
  *
  * The promises: a successor keeps every confirmed record, and a proof covers every write that was
  * acknowledged before the read arrived. There are no clocks, and any message may take any time.
@@ -20,11 +20,11 @@
 
 mtype = {
   D1_OLD_PANEL_ENDS, D1_NEW_PANEL_CONFIRMED,
-  D2_LEADER_VOUCHES, D2_DEPUTIES_VOUCH, D2_AFTER_SYNC, D2_AFTER_ARRIVAL, D2_SAME_PROCESS,
-  D3_DISMISS, D3_LAST_PANEL, D3_BEFORE_END, D3_VACANCY_TOO, D3_PROMISE_ONLY_RISES,
+  D2_LEADER_VOUCHES, D2_DEPUTIES_VOUCH, D2_AFTER_ARRIVAL, D2_SAME_PROCESS,
+  D3_DISMISS, D3_LAST_PANEL, D3_VACANCY_TOO, D3_PROMISE_ONLY_RISES,
   D4_NOT_BY_NAME, D4_NOT_BY_COPY,
-  NO_IMAGE_OF_A_LIVE_DISK, TAKEOVER_IS_TRUE, /* Assumptions. */
-  COMMIT_BEHIND_CLOSED_GATE, DEPUTY_REPLACED, ALL_RESTARTED, TAKEN_OVER, VACANCY_LEFT,
+  NO_IMAGE_OF_A_LIVE_DISK, A_MEMBERS_CLOCK_RUNS, /* Assumptions. */
+  READ_BEHIND_CLOSED_GATE, DEPUTY_REPLACED, ALL_RESTARTED, TAKEN_OVER, VACANCY_LEFT,
   DISMISSED_NODE_SERVES_AGAIN
 };
 
@@ -44,6 +44,7 @@ byte panel[AT(CANDIDATES + 1, 0)];                    /* and its id, which only 
 
 /* The processes. All that they remember is lost with them. */
 byte dead;
+byte lapsed; /* The panels of the epochs before this one found their gates open too long ago. */
 byte dismissed[LATER + 1]; /* It vouches for no panel up to this one. */
 mtype = { UNBORN, HEIR, NAMESAKE, FILE_COPY, IMAGE };
 mtype later = UNBORN;
@@ -116,8 +117,12 @@ inline dismiss() {
        if :: IS_MEMBER(i) && !(dead & BIT(i)) -> promise(i); i = 0 :: else -> i = 0; goto stop fi
      }
   :: d_step { IS_MEMBER(SPARE) && SPEAKS_FOR_SPARE -> how = (GOAL -> ALL_RESTARTED : 0) }
-     /* The operator says that all are dead. One would do. */
-  :: d_step { (members[LAST_PANEL] & dead) || LACKS(TAKEOVER_IS_TRUE) -> how = (GOAL -> TAKEN_OVER : 0) }
+     /* An operator's takeover waits, whether or not any member is dead. */
+  :: d_step {
+       claimed >= number ->
+       when(!LACKS(A_MEMBERS_CLOCK_RUNS), lapsed = claimed);
+       how = (GOAL -> TAKEN_OVER : 0)
+     }
   :: vacant && LACKS(D3_VACANCY_TOO)
   fi
 }
@@ -131,10 +136,9 @@ inline campaign() {
   if :: dismiss() :: !LACKS(D3_LAST_PANEL) fi;
   d_step { claimed >= number - 1 -> claimed = MAX(claimed, number) }
   atomic { read_on() }
-  if :: LACKS(D3_LAST_PANEL) || LACKS(D3_BEFORE_END) :: else -> dismiss() fi;
+  if :: LACKS(D3_LAST_PANEL) :: else -> dismiss() fi;
   last < SLOTS && !(shown[epoch] & BIT(last + 1));
   NO_START(1);
-  when(LACKS(D3_BEFORE_END), dismiss());
   d_step {
     start[number] = last + 1;
     tried[number] = last + 1;
@@ -187,7 +191,7 @@ inline send_same() {
     waiting = waiting - BIT(p) \
   }
 
-/* One round serves the records that were durable, and the reads that had come, when it began. */
+/* One round serves the reads that had come when it began. Only the gate confirms a record. */
 inline lead() {
   do
   :: d_step { MAY_SEND && members[NEWEST] -> send_same() }
@@ -203,22 +207,18 @@ inline lead() {
        waiting = members[IN_USE];
        when(LACKS(D2_LEADER_VOUCHES), waiting = waiting - BIT(number));
        when(LACKS(D2_DEPUTIES_VOUCH), waiting = waiting & ~BIT(SPARE));
-       durable = created;
        stale = confirmed < acted
      }
   :: vouch(0)
   :: vouch(1)
   :: vouch(SPARE)
   :: d_step {
-       asked && !waiting ->
+       asked && !waiting && number >= lapsed ->
        assert(!stale && (confirmed >= acted || !LACKS(D2_AFTER_ARRIVAL)));
-       reach(COMMIT_BEHIND_CLOSED_GATE, claimed > number && durable > confirmed);
+       reach(READ_BEHIND_CLOSED_GATE, claimed > number);
        reach(DEPUTY_REPLACED, members[1] == WITH(SPARE) && members[asked] == WITH(1) && dead);
        reach(DISMISSED_NODE_SERVES_AGAIN, dismissed[SPARE] && (members[asked] & BIT(SPARE)));
-       when(LACKS(D2_AFTER_SYNC), durable = created);
-       confirm(durable);
-       asked = 0;
-       durable = 0
+       asked = 0
      }
   od
 }
@@ -228,7 +228,7 @@ active [CANDIDATES + 1] proctype Node() {
   bool vacant; /* It may not lead, and stands only to confirm a dead leader's last records. */
   mtype how;
   byte created, confirmed;
-  byte asked, waiting, durable; /* The round under way: its panel, and who has yet to answer. */
+  byte asked, waiting; /* The round under way: its panel, and who has yet to answer. */
   bool stale;
   if :: number > 0 -> campaign() :: else fi;
   lead();

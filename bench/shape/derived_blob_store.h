@@ -32,6 +32,9 @@ class DerivedBlobStore final : public Store {
   Future<Status> CreateOnce(std::string name, Bytes bytes) override {
     return others_.CreateOnce(std::move(name), std::move(bytes));
   }
+  Future<Result<Copies>> Overwrite(std::string name, Bytes bytes) override {
+    return others_.Overwrite(std::move(name), std::move(bytes));
+  }
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
     if (blobs_.contains(name)) return Future<Result<bool>>::Ready(true);
     return others_.Exists(std::move(name), lane);

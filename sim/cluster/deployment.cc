@@ -34,8 +34,9 @@ void LogInSimulatedTime() {
 
 }  // namespace
 
-Deployment::Deployment(uint64_t seed, Settings settings) : world_(seed) {
+Deployment::Deployment(uint64_t seed, Settings settings, bool like_minio) : world_(seed) {
   LogInSimulatedTime();
+  store_.conditions().may_misplace = like_minio;
   const std::unique_ptr<Store> store = store_.Connect(outside_);
   TaskScope scope;
   auto made = Start(scope, InitCluster(*store, {cluster_id_, "secret"}, settings));

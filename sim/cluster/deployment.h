@@ -59,7 +59,7 @@ class TappedStore : public SimStore {
 // Only one may exist at a time. Logs are off unless SPDLOG_LEVEL is set, and show simulated time.
 class Deployment {
  public:
-  Deployment(uint64_t seed, Settings settings);
+  Deployment(uint64_t seed, Settings settings, bool like_minio = false);
   ~Deployment();
 
   World& world() { return world_; }

@@ -98,6 +98,8 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       OrPlace(PastEarlyDeadline("too late", write)),
       {Code::kUnavailable, "simulated store", kReader, {kDataFailed}},
       {Code::kUnavailable, "simulated store", kWriter, {kDataFailed, kLeaderDataFailed}},
+      {Code::kUnavailable, "drives are away", kReader, {kDataFailed}},
+      {Code::kUnavailable, "drives are away", kWriter, {kDataFailed, kLeaderDataFailed}},
       {Code::kUnavailable, "answer in time", kReader, fetch + lag, kRequestTimeout, 0s,
        fetch + List{kDataFailed}},
       {Code::kUnavailable, "answer in time", kWriter, upload + List{kLeaderFetching},

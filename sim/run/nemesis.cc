@@ -35,6 +35,7 @@ Nemesis::Nemesis(Stage& stage)
            &Nemesis::FreezeInARace, &Nemesis::HideNewest,      &Nemesis::FreezeBehindARoot})) {
   if (stage.plan.store.may_misplace) {
     kinds_.insert(kinds_.end(), kinds_.size() / 4 + 1, &Nemesis::FreezeInARace);
+    kinds_.insert(kinds_.end(), kinds_.size() / 4 + 1, &Nemesis::TakeDrivesInTurn);
   }
   stage.hooks().SetStalls([this](Process& process) { return AtPausePoint(process); });
   if (stage.plan.has_unseated_nodes()) {
@@ -206,6 +207,36 @@ Task<> Nemesis::HideNewest(Machine& victim, Duration length) {
   if (random_.Chance(0.5)) scope_.Spawn(Kill(victim, length / 2));
   co_await Sleep(length);
   stage_.store().SetUnreadable(names.back(), false);
+}
+
+// Some drives are away while the victim is down, and then others are. No request finds what was
+// written without the first, or some share of it, until all are back.
+Task<> Nemesis::TakeDrivesInTurn(Machine& victim, Duration length) {
+  Announce("take drives away in turn", victim, length);
+  SimStore& store = stage_.store();
+  // Read errors hide old objects too.
+  const auto spared = random_.Chance(0.25) ? std::vector<std::string>() : store.Names();
+  const Duration first = std::max(length, 2 * stage_.plan.settings.lease);
+  const Fault stop = random_.OneOf({&Nemesis::FreezeWithClock, &Nemesis::Freeze, &Nemesis::Kill});
+  scope_.Spawn((this->*stop)(victim, first + 1ms));
+  co_await Sleep(first);
+  std::vector<std::string> hidden = store.Names();
+  const double share = random_.OneOf({1.0, 1.0, 0.5, 0.1});
+  // A node that misses these gets no further, and so would never meet the other misses.
+  std::vector<std::string_view> shown;
+  if (random_.Chance(0.7)) shown = {"cluster", "manifests/", "deltas/"};
+  if (random_.Chance(0.5)) shown.push_back(kLatchPrefix);
+  std::erase_if(hidden, [&](const std::string& name) {
+    const auto begins = [&name](std::string_view prefix) { return name.starts_with(prefix); };
+    return std::ranges::any_of(shown, begins) || std::ranges::binary_search(spared, name) || !random_.Chance(share);
+  });
+  spdlog::info("{} objects are out of sight", hidden.size());
+  for (const std::string& name : hidden) store.Hide(name);
+  for (Machine& other : stage_.machines) {
+    if (&other != &victim && random_.Chance(0.5)) scope_.Spawn(Kill(other, length / 2));
+  }
+  co_await Sleep(first);
+  for (const std::string& name : hidden) store.Show(name);
 }
 
 Task<> Nemesis::Partition(std::vector<std::pair<std::string, std::string>> blocks,

@@ -48,6 +48,7 @@ class Nemesis {
   Task<> DegradeStore(Machine& victim, Duration length);
   Task<> FillStore(Machine& victim, Duration length);
   Task<> TrapRequests(Machine& victim, Duration length);
+  Task<> TakeDrivesInTurn(Machine& victim, Duration length);
   Task<> HideNewest(Machine& victim, Duration length);
   Task<> GarbleReads(Machine& victim, Duration length);
   Task<> CutPower(Machine& victim, Duration length);

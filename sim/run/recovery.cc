@@ -76,9 +76,11 @@ std::vector<std::string> Garbage(Stage& stage, std::vector<std::string> names) {
   for (const BlobInfo& blob : manifest.tree.blobs) {
     needed.insert(ObjectName(ObjectKind::kBlob, blob.id));
   }
+  const std::string own_latches = LatchName({view->leadership->epoch.number, 0});
   std::erase_if(names, [&](const std::string& name) {
     return needed.contains(name) || name.starts_with("roots/") || name.starts_with("reserve/") ||
-           name.starts_with("epochs/") || !stage.store().Read(name);
+           name.starts_with("epochs/") || (name.starts_with(kLatchPrefix) && name >= own_latches) ||
+           !stage.store().Read(name);
   });
   return names;
 }

@@ -43,7 +43,8 @@ bool MayDoubtTime(const History& history, const Plan& plan, WorldTime now) {
 
 }  // namespace
 
-Stage::Stage(uint64_t seed, Plan drawn) : Deployment(seed, drawn.settings), plan(std::move(drawn)) {
+Stage::Stage(uint64_t seed, Plan drawn)
+    : Deployment(seed, drawn.settings, drawn.store.may_misplace), plan(std::move(drawn)) {
   history.first_settings = plan.settings;
   store().conditions() = plan.store;
   network().conditions() = plan.network;

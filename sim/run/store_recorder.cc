@@ -49,8 +49,14 @@ class StoreRecorder::Tap : public Store {
                             store_->CreateOnce(name, bytes));
   }
 
+  Future<Result<Copies>> Overwrite(std::string name, Bytes bytes) override {
+    return recorder_.Follow({node_, name, recorder_.now()}, store_->Overwrite(name, bytes));
+  }
+
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
-    return recorder_.Follow({node_, name, recorder_.now()}, store_->Exists(name, lane));
+    return recorder_.Follow(
+        {node_, name, recorder_.now(), recorder_.deployment_.store().Read(name)},
+        store_->Exists(name, lane));
   }
 
   Future<Result<Bytes>> Get(std::string name, GetOptions options) override {
@@ -113,6 +119,10 @@ class StoreRecorder::WatchTap : public Store {
     return store_->CreateOnce(std::move(name), std::move(bytes));
   }
 
+  Future<Result<Copies>> Overwrite(std::string name, Bytes bytes) override {
+    return store_->Overwrite(std::move(name), std::move(bytes));
+  }
+
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
     return Follow({node_, name, recorder_.now()}, store_->Exists(name, lane));
   }
@@ -120,6 +130,8 @@ class StoreRecorder::WatchTap : public Store {
   Future<Status> Delete(std::vector<std::string> names) override {
     return store_->Delete(std::move(names));
   }
+
+  bool may_misplace() const override { return store_->may_misplace(); }
 
  private:
   template <typename T>
@@ -200,7 +212,9 @@ Task<Result<T>> StoreRecorder::NoteWatchAnswer(Request request, std::shared_ptr<
 
 template <typename T>
 bool StoreRecorder::HasFailed(const Request& request, const Result<T>& result) const {
-  if (!result.Is(ErrorCode::kNotFound)) return !result.ok();
+  bool missing = result.Is(ErrorCode::kNotFound);
+  if constexpr (std::is_same_v<T, bool>) missing = result.ok() && !*result;
+  if (!missing) return !result.ok();
   return request.object && deployment_.store().Read(request.name);
 }
 
@@ -209,6 +223,7 @@ bool StoreRecorder::WasSlow(const Request& request) const {
 }
 
 bool StoreRecorder::IsGarbled(const Request& get, const Bytes& bytes) const {
+  if (get.options.changes) return !Unseal<uint64_t>(deployment_.cluster_id(), get.name, bytes).ok();
   const std::optional<Bytes> object = get.object ? get.object : deployment_.store().Read(get.name);
   return object &&
          bytes != object->Slice(std::min(get.options.offset, object->size()), get.options.size);

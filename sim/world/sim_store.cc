@@ -43,6 +43,16 @@ class SimStore::Client : public Store {
     return SendCreate(name, bytes, Lane::kLog, {}, /*once=*/true);
   }
 
+  Future<Result<Copies>> Overwrite(std::string name, Bytes bytes) override {
+    store_.world_.Note(Checksum(bytes.view()));
+    Request admitted = store_.Admit(process_, StoreOp::kCreate, {name});
+    admitted.body_bytes = bytes.size();
+    return store_.Submit<Copies>(std::move(admitted),
+                                 [&store = store_, name, bytes](Request& request) {
+                                   return store.Overwrite(request, name, bytes);
+                                 });
+  }
+
   Future<Result<bool>> Exists(std::string name, Lane /*lane*/) override {
     LearnDate();
     return store_.Submit<bool>(store_.Admit(process_, StoreOp::kGet, {name}, /*is_look=*/true),
@@ -239,21 +249,47 @@ Task<> SimStore::Cross(Link& link, size_t bytes) {
 Task<Status> SimStore::Create(Request& request, const std::string& name, const Bytes& bytes,
                               Lane lane) {
   if (lane == Lane::kBulk && conditions_.bulk_delay > 0s) co_await Sleep(conditions_.bulk_delay);
-  if (conditions_.full) co_return Error{ErrorCode::kUnavailable, "the simulated store is full"};
-  if (capacity_ != UINT64_MAX && UsedBytes() + Footprint(bytes) > capacity_) {
-    co_await Travel();
-    co_return Error{ErrorCode::kFull, "the simulated store has no room"};
-  }
+  CO_RETURN_IF_ERROR(co_await FindRoom(bytes));
   const auto [object, is_new] =
       objects_.try_emplace(name, Object{.bytes = bytes, .modified = Date()});
-  if (!is_new && conditions_.replace_rate > 0 && world_.random().Chance(conditions_.replace_rate)) {
+  const bool was_hidden = hidden_.erase(name) > 0;
+  if (!is_new && (was_hidden || (conditions_.replace_rate > 0 &&
+                                 world_.random().Chance(conditions_.replace_rate)))) {
     object->second.bytes = bytes;
   } else if (!is_new) {
     co_await Travel();
     co_return MakeError(ErrorCode::kExists, "{} exists", name);
   }
+  co_return co_await Sync(request, name, bytes.size());
+}
+
+Task<Result<Copies>> SimStore::Overwrite(Request& request, const std::string& name,
+                                         const Bytes& bytes) {
+  CO_RETURN_IF_ERROR(co_await FindRoom(bytes));
+  hidden_.erase(name);
+  Object& object = objects_[name];
+  if (object.bytes != bytes) {
+    object = {
+        .bytes = bytes, .modified = Date(), .before = object.synced ? object.bytes : object.before};
+  }
+  CO_RETURN_IF_ERROR(co_await Sync(request, name, bytes.size()));
+  co_return request.fate == Fate::kLandTwice ? Copies::kSeveral : Copies::kOne;
+}
+
+Task<Status> SimStore::FindRoom(const Bytes& bytes) {
+  if (conditions_.full) co_return Error{ErrorCode::kUnavailable, "the simulated store is full"};
+  if (capacity_ == UINT64_MAX || UsedBytes() + Footprint(bytes) <= capacity_) co_return kOk;
+  co_await Travel();
+  co_return Error{ErrorCode::kFull, "the simulated store has no room"};
+}
+
+bool SimStore::Gives(const std::string& name) const {
+  return !unreadable_.contains(name) && !hidden_.contains(name);
+}
+
+Task<Status> SimStore::Sync(Request& request, const std::string& name, size_t bytes) {
   const uint64_t power_cuts = power_cuts_;
-  co_await Travel(bytes.size());
+  co_await Travel(bytes);
   if (request.fate == Fate::kHoldSync) co_await Hold(request);
   if (power_cuts != power_cuts_ || !request.client->alive()) co_return Unavailable();
   if (const auto found = objects_.find(name); found != objects_.end()) found->second.synced = true;
@@ -261,7 +297,7 @@ Task<Status> SimStore::Create(Request& request, const std::string& name, const B
 }
 
 Task<Result<bool>> SimStore::Exists(const std::string& name) {
-  const bool exists = objects_.contains(name);
+  const bool exists = objects_.contains(name) && !hidden_.contains(name);
   co_await Travel();
   co_return exists;
 }
@@ -273,7 +309,7 @@ Timestamp SimStore::Date() const {
 
 Task<Result<Bytes>> SimStore::Get(const std::string& name, GetOptions options) {
   const auto found = objects_.find(name);
-  if (found == objects_.end() || unreadable_.contains(name)) {
+  if (found == objects_.end() || !Gives(name)) {
     co_await Travel();
     co_return MakeError(ErrorCode::kNotFound, "{} is missing from the store", name);
   }
@@ -291,7 +327,7 @@ bool SimStore::GetResident(const Process& client, std::string_view name, uint64_
   const auto catches = [&](const Trap* trap) { return trap->Catches(client, StoreOp::kGet, name); };
   const auto found = objects_.find(name);
   if (conditions_.resident_share == 0 || stalled_ || cut_off_.contains(client.name()) ||
-      std::ranges::any_of(traps_, catches) || found == objects_.end() ||
+      std::ranges::any_of(traps_, catches) || found == objects_.end() || hidden_.contains(name) ||
       offset + out.size() > found->second.bytes.size() ||
       !world_.random().Chance(conditions_.resident_share)) {
     return false;
@@ -308,7 +344,7 @@ Task<Result<std::vector<ObjectInfo>>> SimStore::List(const std::string& prefix,
   std::vector<ObjectInfo> listed;
   for (auto it = objects_.lower_bound(std::max(prefix, range.after));
        it != objects_.end() && it->first.starts_with(prefix); ++it) {
-    if (range.Contains(it->first) && !unreadable_.contains(it->first))
+    if (range.Contains(it->first) && Gives(it->first))
       listed.push_back({it->first, it->second.bytes.size(), it->second.modified});
   }
   co_await Travel();
@@ -350,6 +386,11 @@ void SimStore::SetUnreadable(const std::string& name, bool unreadable) {
 
 void SimStore::CutPower(double loss) {
   ++power_cuts_;
+  for (auto& [name, object] : objects_) {
+    if (!object.synced && object.before && world_.random().Chance(loss / 2)) {
+      object = {.bytes = *object.before, .synced = true, .modified = object.modified};
+    }
+  }
   std::erase_if(objects_, [&](const auto& object) {
     return !object.second.synced && world_.random().Chance(loss);
   });

@@ -15,7 +15,7 @@
 
 namespace varve::sim {
 
-// Exists counts as a get.
+// Exists counts as a get, and Overwrite as a create.
 enum class StoreOp : uint8_t { kCreate, kGet, kList, kDelete };
 
 // What becomes of one request.
@@ -129,6 +129,11 @@ class SimStore {
   // were syncing fail.
   void CutPower(double loss = 1);
 
+  // As when the drives that have it are away, no request finds the object, and a create replaces
+  // it. One that is written meanwhile is in sight again.
+  void Hide(const std::string& name) { hidden_.insert(name); }
+  void Show(const std::string& name) { hidden_.erase(name); }
+
   // As on a failing drive, gets and listings do not find the object, though it exists.
   void SetUnreadable(const std::string& name, bool unreadable);
 
@@ -148,6 +153,8 @@ class SimStore {
     Bytes bytes;
     bool synced = false;
     std::optional<Timestamp> modified;
+    // What an unsynced overwrite has replaced. A power cut brings it back, or destroys both.
+    std::optional<Bytes> before;
   };
 
   struct Deleted {
@@ -183,6 +190,10 @@ class SimStore {
   static Task<> Cross(Link& link, size_t bytes);
 
   Task<Status> Create(Request& request, const std::string& name, const Bytes& bytes, Lane lane);
+  Task<Result<Copies>> Overwrite(Request& request, const std::string& name, const Bytes& bytes);
+  Task<Status> Sync(Request& request, const std::string& name, size_t bytes);
+  Task<Status> FindRoom(const Bytes& bytes);
+  bool Gives(const std::string& name) const;
   Task<Result<bool>> Exists(const std::string& name);
   Task<Result<Bytes>> Get(const std::string& name, GetOptions options);
   bool GetResident(const Process& client, std::string_view name, uint64_t offset,
@@ -199,6 +210,7 @@ class SimStore {
   std::list<Trap*> traps_;
   std::set<std::string> cut_off_;
   std::set<std::string> unreadable_;
+  std::set<std::string, std::less<>> hidden_;
   std::map<std::string, Duration> delays_;
   std::map<std::string, Link> links_;
   uint64_t capacity_ = UINT64_MAX;

@@ -199,8 +199,10 @@ Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Stor
         old_lead > kClockTolerance ? ". If the old cluster's was right, add --backup-clock-was-slow"
                                    : "");
   }
+  CO_ASSIGN_OR_RETURN(std::vector<Round> rounds, co_await MakeFirstRounds(owned, identity.id));
   CO_RETURN_IF_ERROR(co_await WriteFirstRoot(owned, identity.id, newest.state.settings, at, at,
-                                             restored->manifest().tree, reached));
+                                             restored->manifest().tree, reached,
+                                             std::move(rounds)));
   co_return RestoreReport{at, rows};
 }
 

@@ -101,6 +101,13 @@ void VisitFields(Struct& value, const Visitor& visit) {
 template <typename Sink, typename T>
 void Emit(Sink& sink, const T& value);
 
+template <typename T>
+bool IsUnset(const T& field) {
+  if constexpr (kIsA<T, std::optional>) return !field;
+  if constexpr (kIsA<T, std::vector>) return field.empty();
+  return false;
+}
+
 template <typename Sink, typename Struct>
 void EmitStruct(Sink& sink, const Struct& value) {
   constexpr size_t kRequired = kRequiredCount<Struct>;
@@ -108,6 +115,10 @@ void EmitStruct(Sink& sink, const Struct& value) {
   const auto emit = [&sink](const auto& field) { Emit(sink, field); };
   VisitFields<0, kRequired>(value, emit);
   if constexpr (kRequired < kAll) {
+    // A struct that makes no use of its newer fields keeps the bytes that it had without them.
+    bool unused = true;
+    VisitFields<kRequired + 1, kAll>(value, [&](const auto& field) { unused &= IsUnset(field); });
+    if (unused) return sink.Number(0);
     Measurer optional;
     VisitFields<kRequired + 1, kAll>(value, [&](const auto& field) { Emit(optional, field); });
     sink.Number(optional.size);

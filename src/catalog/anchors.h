@@ -1,6 +1,6 @@
 // Where absence is only reported, a leader can miss the newest roots, and write its own under lower
 // numbers. The highest root then names a checkpoint that has been collected. So a root there first
-// gets an anchor: a copy that is named by its checkpoint, which nothing older can outrank (L12).
+// gets an anchor: a copy that is named by its checkpoint, which nothing older can outrank (L14).
 #pragma once
 
 #include <optional>

@@ -64,8 +64,16 @@ Task<Status> ClaimStore(Store& store, Identity identity) {
   co_return created.Is(ErrorCode::kExists) ? Taken() : created;
 }
 
+Task<Result<std::vector<Round>>> MakeFirstRounds(Store& store, ClusterId cluster) {
+  if (!NeedsLatches(store)) co_return std::vector<Round>();
+  std::vector<Latch> made;
+  CO_RETURN_IF_ERROR(co_await MakeLatches(store, cluster, 0, 2 * kRounds, made));
+  co_return TakeRounds(made);
+}
+
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
-                            Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on) {
+                            Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on,
+                            std::vector<Round> rounds) {
   ClusterState state{.settings = settings, .horizon = std::min(horizon, ts)};
   state.timeline.spans = {{.until = ts}};
   if (restored_on) {
@@ -77,15 +85,17 @@ Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, 
                           .tree = std::move(tree)};
   CO_RETURN_IF_ERROR(co_await SaveManifest({.store = &store, .cluster = cluster}, manifest));
   Roots roots(store, cluster);
-  CO_RETURN_IF_ERROR(co_await roots.Publish({.checkpoint = manifest.ref}));
+  CO_RETURN_IF_ERROR(
+      co_await roots.Publish({.checkpoint = manifest.ref, .rounds = std::move(rounds)}));
   co_return kOk;
 }
 
 Task<Status> InitCluster(Store& store, Identity identity, Settings settings) {
   CO_RETURN_IF_ERROR(co_await ClaimStore(store, identity));
+  CO_ASSIGN_OR_RETURN(std::vector<Round> rounds, co_await MakeFirstRounds(store, identity.id));
   const Timestamp now = EarlierDate(store);
-  co_return co_await WriteFirstRoot(store, identity.id, settings, now, now - settings.retention,
-                                    {});
+  co_return co_await WriteFirstRoot(store, identity.id, settings, now, now - settings.retention, {},
+                                    std::nullopt, std::move(rounds));
 }
 
 Result<Identity> UnsealIdentity(const Bytes& object) {

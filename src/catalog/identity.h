@@ -7,6 +7,7 @@
 #include "base/optional_fields.h"
 #include "base/task.h"
 #include "layers/manifest.h"
+#include "store/latch.h"
 #include "store/store.h"
 
 namespace varve {
@@ -43,12 +44,15 @@ Task<Status> CheckUnclaimed(Store& store);
 // is not usable until it has its first root.
 Task<Status> ClaimStore(Store& store, Identity identity);
 
+// What the first root of a cluster needs for its first election, if anything.
+Task<Result<std::vector<Round>>> MakeFirstRounds(Store& store, ClusterId cluster);
+
 // Writes checkpoint 0 and then the first root. `tree` is empty, except in a restore, and holds no
 // row or ticket later than `ts`. Reads below `horizon` are refused. A restore gives its date, and
 // then the cluster does not know what came after `ts` (G3).
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
-                            Timestamp horizon, Tree tree,
-                            std::optional<Timestamp> restored_on = {});
+                            Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on = {},
+                            std::vector<Round> rounds = {});
 
 // Both steps, for a cluster with no rows.
 Task<Status> InitCluster(Store& store, Identity identity, Settings settings);

@@ -7,6 +7,7 @@
 #include "base/optional_fields.h"
 #include "base/task.h"
 #include "layers/manifest.h"
+#include "store/latch.h"
 #include "store/store.h"
 
 namespace varve {
@@ -26,6 +27,8 @@ struct Root {
   // No root with an older checkpoint can replace this one or follow it, so it allows deletes (L10).
   bool settled = false;
   OptionalFields optional_fields;
+  // In root 1 of a store that needs latches: they choose the first start.
+  std::vector<Round> rounds;
 };
 
 inline constexpr std::string_view kRootPrefix = "roots/";
@@ -66,7 +69,7 @@ class Roots {
  public:
   // The search starts from `known`, if given.
   Roots(Store& store, ClusterId cluster, Root known = {})
-      : store_(store), cluster_(cluster), known_(known) {}
+      : store_(store), cluster_(cluster), known_(std::move(known)) {}
 
   // A root at least as new as any that existed when the call began. If the store has lost roots, it
   // may be an older one whose checkpoint and log have not been collected. Fails with kNotFound if

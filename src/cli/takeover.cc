@@ -14,17 +14,26 @@
 namespace varve {
 namespace {
 
-Task<Status> TakeOverAndReport(Store& store, std::string url) {
+struct TakeoverOptions {
+  StoreOptions store;
+  bool store_is_whole = false;
+};
+
+Task<Status> TakeOverAndReport(Store& store, TakeoverOptions options) {
   const Result<Identity> identity = co_await LoadIdentity(store);
   if (identity.Is(ErrorCode::kNotFound)) {
-    co_return MakeError(ErrorCode::kInvalid, "the store {} holds no cluster", Quoted(url));
+    co_return MakeError(ErrorCode::kInvalid, "the store {} holds no cluster",
+                        Quoted(options.store.url));
   }
   CO_RETURN_IF_ERROR(identity);
   OwnedStore owned(store, kIdentityName, identity->id);
-  CO_ASSIGN_OR_RETURN(const std::optional<Panel> gone, co_await TakeOver(owned, identity->id));
+  CO_ASSIGN_OR_RETURN(const std::optional<Panel> gone,
+                      co_await TakeOver(owned, identity->id, options.store_is_whole));
   if (gone) {
     fmt::print("The cluster no longer waits for {}. Any node may now lead.\n",
                NamesOf(gone->seats));
+  } else if (options.store_is_whole) {
+    fmt::print("The log now ends where the store shows it to. Any node may lead.\n");
   } else {
     fmt::print("The log names no deputies, so the nodes need no takeover.\n");
   }
@@ -34,12 +43,14 @@ Task<Status> TakeOverAndReport(Store& store, std::string url) {
 }  // namespace
 
 Action DefineTakeover(CLI::App& command) {
-  auto options = std::make_shared<StoreOptions>();
-  AddStoreOption(command, options->url)->required();
+  auto options = std::make_shared<TakeoverOptions>();
+  AddStoreOption(command, options->store.url)->required();
+  command.add_flag("--store-is-whole", options->store_is_whole,
+                   "Every drive of the store is there, so give up whatever it does not show");
   return [options]() -> Status {
     EventLoop loop;
-    ASSIGN_OR_RETURN(const auto store, OpenStore(*options));
-    return BlameSettings(*store, loop.Run(TakeOverAndReport(*store, options->url)));
+    ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));
+    return BlameSettings(*store, loop.Run(TakeOverAndReport(*store, *options)));
   };
 }
 

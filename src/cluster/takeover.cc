@@ -29,7 +29,8 @@ Error StillWritten() {
 
 class Takeover {
  public:
-  Takeover(Store& store, ClusterId cluster) : store_(store), cluster_(cluster) {}
+  Takeover(Store& store, ClusterId cluster, bool store_is_whole)
+      : store_(store), cluster_(cluster), store_is_whole_(store_is_whole) {}
 
   Task<Result<std::optional<Panel>>> Run() {
     CO_ASSIGN_OR_RETURN(const bool has_log, co_await Restart());
@@ -37,7 +38,7 @@ class Takeover {
     CO_RETURN_IF_ERROR(co_await ReadToEnd());
     end_ = tailer_.next();
     const std::optional<Panel> gone = tailer_.last_panel();
-    if (!gone) co_return gone;
+    if (!gone && !store_is_whole_) co_return gone;
     co_await Sleep(kWatchTime);
 
     for (int failures = 0; !done_;) {
@@ -93,8 +94,8 @@ class Takeover {
   }
 
   Task<Status> Step() {
-    if (!vacancy_) co_return co_await Stand();
-    CO_RETURN_IF_ERROR(co_await LeaveVacant(store_, cluster_, *vacancy_));
+    if (!won_) co_return co_await Stand();
+    CO_RETURN_IF_ERROR(co_await LeaveVacant(store_, cluster_, tailer_));
     done_ = true;
     co_return kOk;
   }
@@ -108,9 +109,10 @@ class Takeover {
       outwaited_.reset();
       campaign_.emplace(store_, cluster_, roots_, tailer_, "", "",
                         [this](const Panel&) { return Outwait(); });
+      if (store_is_whole_) campaign_->TrustAbsence();
     }
     CO_ASSIGN_OR_RETURN(const Campaign::Outcome outcome, co_await campaign_->Run());
-    if (outcome == Campaign::Outcome::kWon) vacancy_ = tailer_.next();
+    won_ = outcome == Campaign::Outcome::kWon;
     if (outcome != Campaign::Outcome::kReadOn) campaign_.reset();
     co_return kOk;
   }
@@ -132,6 +134,7 @@ class Takeover {
 
   Store& store_;
   const ClusterId cluster_;
+  const bool store_is_whole_;
   Roots roots_{store_, cluster_};
   BatchAssembler assembler_;
   Tailer tailer_{store_, cluster_, roots_, 0,
@@ -141,14 +144,14 @@ class Takeover {
   std::optional<Campaign> campaign_;
   int campaigns_ = 0;
   std::optional<LogPosition> outwaited_;
-  std::optional<LogPosition> vacancy_;
+  bool won_ = false;
   bool done_ = false;
 };
 
 }  // namespace
 
-Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster) {
-  Takeover takeover(store, cluster);
+Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster, bool store_is_whole) {
+  Takeover takeover(store, cluster, store_is_whole);
   co_return co_await takeover.Run();
 }
 

@@ -11,7 +11,9 @@ namespace varve {
 // Closes the gate, outwaits the panel in the place of a dismissal (D5), and begins an epoch that
 // any node may take over. Gives the panel that it has passed over, or nothing if the log ends with
 // none. It first watches the log for a while, and fails with kInvalid if anyone is still writing
-// it.
-Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster);
+// it. If the operator says that the store is whole, it begins such an epoch even with no panel, and
+// asks the latches for no proof.
+Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster,
+                                            bool store_is_whole = false);
 
 }  // namespace varve

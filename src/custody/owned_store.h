@@ -41,6 +41,10 @@ class OwnedStore : public Store {
   Future<Status> CreateOnce(std::string name, Bytes bytes) override;
   Future<Status> Delete(std::vector<std::string> names) override;
 
+  // A latch is only litter in another store, and its writer reads this one before relying on it.
+  Future<Result<Copies>> Overwrite(std::string name, Bytes bytes) override {
+    return store_.Overwrite(std::move(name), std::move(bytes));
+  }
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
     return store_.Exists(std::move(name), lane);
   }

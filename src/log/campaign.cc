@@ -15,15 +15,11 @@ namespace {
 
 Counter campaigns("campaigns", "Epochs that this node has tried to claim");
 
+// The gate, the marks and the rounds.
+constexpr size_t kLatchesInAStart = 1 + kLeastMarks + 2 * kRounds;
+
 Bytes ClaimBytes(ClusterId cluster, Epoch epoch) {
   return Seal(cluster, ClaimName(cluster, epoch.number), epoch.nonce);
-}
-
-Error Unreadable(LogPosition end) {
-  return MakeError(ErrorCode::kUnavailable,
-                   "the store shows that the log goes on at {}, but will not give what is there. "
-                   "Check its drives",
-                   RecordName(end));
 }
 
 }  // namespace
@@ -41,7 +37,8 @@ Campaign::Campaign(Store& store, ClusterId cluster, Roots& roots, Tailer& tailer
 
 Task<Result<Campaign::Outcome>> Campaign::Run() {
   const Epoch newest = tailer_.next().epoch;
-  if (tailer_.tail().last_claim > epoch_.number ||
+  const bool finishes = end_ && !started_ && newest == end_->epoch && runoff_ && runoff_->holds_round();
+  if ((tailer_.tail().last_claim > epoch_.number && !finishes) ||
       (newest.number >= epoch_.number && newest != epoch_)) {
     co_return Outcome::kLost;
   }
@@ -102,11 +99,15 @@ Task<Status> Campaign::CheckClaim() {
 // whatever is found both before the door is written and after it is durable.
 Task<Status> Campaign::Seal() {
   const LogPosition end = tailer_.next();
+  const std::optional<Latches> latches = tailer_.last_latches();
   // Until then, its leader can confirm records beyond any end that is found (D3).
   if (const std::optional<Panel> panel = tailer_.last_panel();
       panel && !PLANTED_BUG("earlier_panel_dismissed")) {
+    CO_RETURN_IF_ERROR(co_await CloseGate(end, latches));
     if (!co_await dismiss_(*panel)) co_return kOk;
   }
+  TaskScope scope;
+  const Future<Status> gate_closed = Start(scope, CloseGate(end, latches));
   const std::string door = DoorName(cluster_, epoch_.number);
   const Future<Result<bool>> door_exists = store_.Exists(door, Lane::kLog);
   CO_ASSIGN_OR_RETURN(const std::vector<Bytes> skipped, co_await ReadSkippedClaims(end));
@@ -116,13 +117,10 @@ Task<Status> Campaign::Seal() {
     stage_ = shut && !PLANTED_BUG("door_ignored") ? Stage::kLost : Stage::kPastDoor;
     if (stage_ == Stage::kLost) co_return kOk;
   }
-  if (!ends && !PLANTED_BUG("sealed_before_claim")) {
-    REACHED("election.log_went_on");
-    if (std::exchange(disputed_, end) == end) co_return Unreadable(end);
-    co_return kOk;
-  }
+  if (!ends && !PLANTED_BUG("sealed_before_claim")) co_return Dispute(end);
+  CO_RETURN_IF_ERROR(co_await gate_closed);
 
-  TaskScope scope;
+  const Future<Result<bool>> proof = Start(scope, ProveEnd(end, latches));
   const Future<Result<Root>> newest = Start(scope, roots_.Newest());
   PAUSE_POINT("election.before_door");
   if (const Status written = co_await Create(door, DoorBytes()); !written.Is(ErrorCode::kExists)) {
@@ -134,11 +132,13 @@ Task<Status> Campaign::Seal() {
   CO_ASSIGN_OR_RETURN(const std::vector<Bytes> still_skipped, co_await skipped_again);
   CO_RETURN_IF_ERROR(co_await records);
   CO_ASSIGN_OR_RETURN(const Root root, co_await newest);
+  CO_ASSIGN_OR_RETURN(const bool proved, co_await proof);
   // A collected slot looks absent too (L5).
   const bool passed = root.confirmed >= end.slot && !PLANTED_BUG("collected_slot_taken_for_tail");
   if (stage_ != Stage::kPastDoor || passed || still_skipped != skipped || tailer_.next() != end) {
     co_return kOk;
   }
+  if (!proved) co_return Dispute(end);
   end_ = end;
   lease_over_at_ = tailer_.tail().lease.over_at();
   co_return kOk;
@@ -179,13 +179,96 @@ Task<Result<bool>> Campaign::EndsAt(LogPosition end) {
   co_return true;
 }
 
+Task<Status> Campaign::CloseGate(LogPosition end, std::optional<Latches> latches) {
+  if (!NeedsLatches(store_) || closed_ == end.epoch) co_return kOk;
+  TaskScope scope;
+  const auto loaded = Start(scope, LoadRounds(end.epoch, latches.has_value()));
+  if (latches)
+    CO_RETURN_IF_ERROR(co_await WriteLatch(store_, cluster_, LatchName(latches->gate), 1));
+  CO_ASSIGN_OR_RETURN(std::vector<Round> rounds, co_await loaded);
+  closed_ = end.epoch;
+  runoff_.reset();
+  if (!rounds.empty()) runoff_.emplace(store_, cluster_, std::move(rounds));
+  co_return kOk;
+}
+
+Task<Result<std::vector<Round>>> Campaign::LoadRounds(Epoch epoch, bool has_latches) {
+  if (trusts_absence_ || (epoch.number > 0 && !has_latches)) co_return std::vector<Round>();
+  if (epoch.number == 0) {
+    const Result<Root> first = co_await LoadRoot(store_, cluster_, 1);
+    if (first.Is(ErrorCode::kNotFound)) co_return NotGiven(RootName(1));
+    CO_RETURN_IF_ERROR(first);
+    co_return first->rounds;
+  }
+  const Result<Record> start = co_await LoadStart(store_, cluster_, epoch.number);
+  if (!start.Is(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(start);
+  if (!start.ok() || start->position.epoch != epoch || !start->latches) {
+    co_return NotGiven(StartName(cluster_, epoch.number));
+  }
+  co_return start->latches->rounds;
+}
+
+Task<Result<bool>> Campaign::ProveEnd(LogPosition end, std::optional<Latches> latches) {
+  if (!NeedsLatches(store_)) co_return true;
+  TaskScope scope;
+  std::optional<Future<Status>> entered;
+  if (runoff_) entered = Start(scope, runoff_->Enter());
+  if (latches && !trusts_absence_ && !PLANTED_BUG("end_taken_without_mark")) {
+    CO_ASSIGN_OR_RETURN(const bool marked, co_await IsMarked(store_, cluster_, *latches, end.slot));
+    if (marked) co_return false;
+  }
+  CO_RETURN_IF_ERROR(
+      co_await MakeLatches(store_, cluster_, epoch_.number, kLatchesInAStart, made_));
+  if (entered) CO_RETURN_IF_ERROR(co_await *entered);
+  co_return true;
+}
+
+Status Campaign::Dispute(LogPosition end) {
+  REACHED("election.log_went_on");
+  if (std::exchange(disputed_, end) != end) return kOk;
+  return MakeError(ErrorCode::kUnavailable,
+                   "the store shows that the log goes on at {}, but will not give what is there. "
+                   "Check its drives",
+                   RecordName(end));
+}
+
+Record Campaign::OwnStart(LogPosition end) const {
+  Record start{.position = {epoch_, end.slot},
+               .body = EpochStart{{epoch_, name_, peer_address_}, end.epoch}};
+  if (made_.empty()) return start;
+  std::vector<Latch> left = made_;
+  std::vector<Round> rounds = TakeRounds(left);
+  start.latches = {left.front(), {left.begin() + 1, left.end()}, std::move(rounds)};
+  return start;
+}
+
+Task<Result<bool>> Campaign::Choose(Record own) {
+  if (!runoff_) co_return true;
+  const Instant began = Now();
+  CO_ASSIGN_OR_RETURN(const std::optional<Record> start, co_await runoff_->Choose(std::move(own)));
+  if (!start) {
+    // The rival must have time to finish, or the two would use up the rounds.
+    const Duration round = std::min<Duration>(Elapsed(began, Now()), 4 * pace_.least());
+    co_await Sleep(round + Jitter(round));
+  } else if (start->position.epoch == epoch_) {
+    co_return true;
+  } else {
+    CO_RETURN_IF_ERROR(co_await Create(NameOf(cluster_, *start), SealRecord(cluster_, *start)));
+    end_.reset();
+  }
+  co_return false;
+}
+
 Task<Result<Campaign::Outcome>> Campaign::Begin(LogPosition end) {
-  const Record start{.position = {epoch_, end.slot},
-                     .body = EpochStart{{epoch_, name_, peer_address_}, end.epoch}};
+  const Record start = OwnStart(end);
   if (!started_) {
     if (Now() < lease_over_at_) {
       REACHED("election.waited_for_lease");
       co_await SleepUntil(lease_over_at_);
+    }
+    if (!chosen_) {
+      CO_ASSIGN_OR_RETURN(chosen_, co_await Choose(start));
+      if (!chosen_) co_return Outcome::kReadOn;
     }
     PAUSE_POINT("election.before_start");
     CO_RETURN_IF_ERROR(co_await Create(NameOf(cluster_, start), SealRecord(cluster_, start)));
@@ -193,7 +276,7 @@ Task<Result<Campaign::Outcome>> Campaign::Begin(LogPosition end) {
     PAUSE_POINT("election.started");
   }
   if (!PLANTED_BUG("start_confirmed_behind_gate")) {
-    const Status open = co_await LookAtGate(store_, cluster_, epoch_);
+    const Status open = co_await LookAtGate(store_, cluster_, GateOf(epoch_, start.latches));
     if (open.Is(ErrorCode::kExists)) co_return Outcome::kLost;
     CO_RETURN_IF_ERROR(open);
   }
@@ -202,15 +285,19 @@ Task<Result<Campaign::Outcome>> Campaign::Begin(LogPosition end) {
 
 Task<Status> Campaign::Create(std::string name, Bytes bytes) {
   const Instant began = Now();
+  const Duration patience = runoff_ && runoff_->holds_round() ? 1s : 0s;
   CO_RETURN_IF_ERROR(
-      co_await CreateExactly(store_, std::move(name), std::move(bytes), Lane::kLog, 0s));
+      co_await CreateExactly(store_, std::move(name), std::move(bytes), Lane::kLog, patience));
   pace_.Note(began);
   co_return kOk;
 }
 
-Task<Status> LeaveVacant(Store& store, ClusterId cluster, LogPosition position) {
-  return CreateExactly(store, RecordName(position), SealRecord(cluster, VacancyRecord(position)),
-                       Lane::kLog, 0s);
+Task<Status> LeaveVacant(Store& store, ClusterId cluster, const Tailer& tailer) {
+  Record record = VacancyRecord(tailer.next());
+  // Nothing confirms it, so the start's mark is never raised.
+  if (const auto start = tailer.last_latches()) record.latches = {start->gate, start->marks};
+  return CreateExactly(store, RecordName(record.position), SealRecord(cluster, record), Lane::kLog,
+                       0s);
 }
 
 }  // namespace varve

@@ -7,6 +7,7 @@
 #include "base/task.h"
 #include "catalog/roots.h"
 #include "log/record.h"
+#include "log/runoff.h"
 #include "log/store_pace.h"
 #include "log/tailer.h"
 
@@ -14,7 +15,8 @@ namespace varve {
 
 // One attempt to begin an epoch: it claims the next number, which closes the leader's gate, makes
 // sure that it alone has won that number (L8), finds where the log ended (L6), and writes the
-// start.
+// start. In a store that needs latches those steps only keep rivals apart. There a mark proves the
+// end (L12), and a Runoff chooses the start (L13).
 class Campaign {
  public:
   enum class Outcome : uint8_t {
@@ -36,6 +38,9 @@ class Campaign {
   // cancelled, another call goes on from where this one stopped.
   Task<Result<Outcome>> Run();
 
+  // Takes an operator's word that the store shows all that it has, in place of the latches' proof.
+  void TrustAbsence() { trusts_absence_ = true; }
+
   int64_t number() const { return epoch_.number; }
   // After a failure, whether there is nothing to go on with.
   bool lost() const { return stage_ == Stage::kLost; }
@@ -52,6 +57,16 @@ class Campaign {
   // The claims of the numbers between `end`'s epoch and this one.
   Task<Result<std::vector<Bytes>>> ReadSkippedClaims(LogPosition end);
   Task<Result<bool>> EndsAt(LogPosition end);
+  // Raises the gate of `end`'s epoch, and finds the rounds that choose its successor.
+  Task<Status> CloseGate(LogPosition end, std::optional<Latches> latches);
+  Task<Result<std::vector<Round>>> LoadRounds(Epoch epoch, bool has_latches);
+  // Whether the mark bears that end out. If so, all is ready for the start to be chosen.
+  Task<Result<bool>> ProveEnd(LogPosition end, std::optional<Latches> latches);
+  // The store shows more of the log than the tailer has found.
+  Status Dispute(LogPosition end);
+  Record OwnStart(LogPosition end) const;
+  // Whether the own start has been chosen. If another has, it is written.
+  Task<Result<bool>> Choose(Record own);
   Task<Result<Outcome>> Begin(LogPosition end);
   Task<Status> Create(std::string name, Bytes bytes);
 
@@ -68,11 +83,17 @@ class Campaign {
   Instant lease_over_at_;
   // Where the store last showed more of the log than the tailer had found.
   std::optional<LogPosition> disputed_;
+  bool trusts_absence_ = false;
+  std::optional<Epoch> closed_;   // The epoch whose gate was last raised.
+  std::optional<Runoff> runoff_;  // For that epoch, if it has rounds.
+  std::vector<Latch> made_;       // For the new epoch.
+  bool chosen_ = false;
   bool started_ = false;
   StorePace pace_;
 };
 
-// Writes the VacancyRecord of an epoch that was won with no leader.
-Task<Status> LeaveVacant(Store& store, ClusterId cluster, LogPosition position);
+// Writes the VacancyRecord of an epoch that was won with no leader. The tailer must stand just
+// after its start.
+Task<Status> LeaveVacant(Store& store, ClusterId cluster, const Tailer& tailer);
 
 }  // namespace varve

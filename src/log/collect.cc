@@ -33,9 +33,7 @@ Task<Status> DeleteListed(Store& store, Epoch own, Slot last, std::vector<EpochR
   co_return kOk;
 }
 
-}  // namespace
-
-Task<Status> CollectLog(Store& store, Epoch own, Slot last, LogMark& mark) {
+Task<Status> CollectRecords(Store& store, Epoch own, Slot last, LogMark& mark) {
   Status whole = kOk;
   if (const Instant began = Now(); began >= mark.list_all_at) {
     auto listed = co_await ListLog(store, "", Lane::kBulk);
@@ -53,6 +51,13 @@ Task<Status> CollectLog(Store& store, Epoch own, Slot last, LogMark& mark) {
       co_await ListLog(store, std::max(mark.last_deleted, RecordName({own, {}})), Lane::kBulk));
   CO_RETURN_IF_ERROR(co_await DeleteListed(store, own, last, std::move(listed), mark));
   co_return whole;
+}
+
+}  // namespace
+
+Task<Status> CollectLog(Store& store, Epoch own, Slot last, LogMark& mark) {
+  CO_RETURN_IF_ERROR(co_await CollectRecords(store, own, last, mark));
+  co_return co_await CollectLatches(store, own.number);
 }
 
 }  // namespace varve

@@ -18,8 +18,8 @@ struct LogMark {
   bool old_epochs_collected = false;
 };
 
-// Deletes the records up to slot `last`, in the caller's own epoch and earlier ones. A settled root
-// must have its cut there or later (L10).
+// Deletes the records up to slot `last`, in the caller's own epoch and earlier ones, and the
+// earlier ones' latches. A settled root must have its cut there or later (L10).
 Task<Status> CollectLog(Store& store, Epoch own, Slot last, LogMark& mark);
 
 }  // namespace varve

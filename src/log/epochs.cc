@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/async.h"
 #include "base/hooks.h"
+#include "store/absence.h"
 #include "store/find.h"
 #include "store/object_id.h"
 
@@ -29,11 +31,12 @@ Task<Result<std::vector<Record>>> TraceBack(Store& store, ClusterId cluster, Sta
     if (!start.Is(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(start);
     if (!start.ok() || start->position.epoch != previous || previous.number <= from.number ||
         start->position.slot >= path.back().position.slot) {
-      co_return MakeError(ErrorCode::kCorrupt,
-                          "{} does not follow from epoch {}: the store has lost {}, or was rolled "
-                          "back",
-                          NameOf(cluster, path.back()), from.number,
-                          StartName(cluster, std::max(previous.number, from.number)));
+      const std::string why = fmt::format(
+          "{} does not follow from epoch {}: the store has lost {}, or was rolled "
+          "back",
+          NameOf(cluster, path.back()), from.number,
+          StartName(cluster, std::max(previous.number, from.number)));
+      co_return start.ok() ? Error{ErrorCode::kCorrupt, why} : MissingFrom(store, why);
     }
     path.push_back(*std::move(start));
   }
@@ -50,14 +53,26 @@ Status OpenUnless(const Result<bool>& exists) {
 
 }  // namespace
 
-Task<Status> LookAtGate(Store& store, ClusterId cluster, Epoch epoch) {
-  co_return OpenUnless(co_await store.Exists(ClaimName(cluster, epoch.number + 1), Lane::kLog));
+// A store can lose a claim, and some can miss one, so no look rests on that alone.
+Task<Status> LookAtGate(Store& store, ClusterId cluster, GateId gate) {
+  const int64_t next = gate.epoch.number + 1;
+  const Future<Result<bool>> claim = store.Exists(ClaimName(cluster, next), Lane::kLog);
+  Result<bool> closed = false;
+  if (gate.latch && !PLANTED_BUG("gate_open_while_claim_is_missing")) {
+    const Result<uint64_t> raised = co_await ReadLatch(store, cluster, LatchName(*gate.latch));
+    closed = raised.ok() ? Result<bool>(*raised != 0) : raised.error();
+  } else {
+    closed = co_await store.Exists(DoorName(cluster, next), Lane::kLog);
+  }
+  const Result<bool> claimed = co_await claim;
+  if (!closed.ok() || !*closed) CO_RETURN_IF_ERROR(OpenUnless(claimed));
+  co_return OpenUnless(closed);
 }
 
-Task<Status> LookAtGateAndDoor(Store& store, ClusterId cluster, Epoch epoch) {
-  const Future<Result<bool>> door = store.Exists(DoorName(cluster, epoch.number + 1), Lane::kLog);
-  CO_RETURN_IF_ERROR(co_await LookAtGate(store, cluster, epoch));
-  co_return OpenUnless(co_await door);
+Task<Result<bool>> IsMarked(Store& store, ClusterId cluster, Latches before, Slot slot) {
+  CO_ASSIGN_OR_RETURN(const uint64_t mark,
+                      co_await ReadLatch(store, cluster, LatchName(before.marks.front())));
+  co_return std::cmp_greater_equal(mark, slot.value);
 }
 
 Task<Status> Knock(Store& store, ClusterId cluster) {

@@ -9,14 +9,24 @@
 
 namespace varve {
 
-// An epoch's gate is open until the next number is claimed. If this succeeds, no later leader had
+// An epoch's gate is open until the next number is claimed, or its latch is raised.
+struct GateId {
+  Epoch epoch;
+  std::optional<Latch> latch;
+};
+
+inline GateId GateOf(Epoch epoch, const std::optional<Latches>& latches) {
+  return {epoch, latches ? std::optional(latches->gate) : std::nullopt};
+}
+
+// If this succeeds, no later leader had
 // confirmed anything when it was called, and each will take on all that was durable by then (L3).
 // Fails with kExists if the gate is closed.
-Task<Status> LookAtGate(Store& store, ClusterId cluster, Epoch epoch);
+Task<Status> LookAtGate(Store& store, ClusterId cluster, GateId gate);
 
-// The same, but it also asks for the next door, side by side. So a store that has lost the next
-// claim has not opened the gate again.
-Task<Status> LookAtGateAndDoor(Store& store, ClusterId cluster, Epoch epoch);
+// Whether the record in `slot` may have been confirmed. `before` are the latches that the record
+// before it names. If this gives false after the gate has closed, it never will be (L12).
+Task<Result<bool>> IsMarked(Store& store, ClusterId cluster, Latches before, Slot slot);
 
 // Every candidate writes the same.
 inline Bytes DoorBytes() { return Bytes("."); }

@@ -27,7 +27,11 @@ LogWriter::LogWriter(Store& store, ClusterId cluster, LogPosition first, Options
       options_(std::move(options)),
       next_(first),
       confirmed_(first.slot - 1),
-      pace_(options_.pace) {}
+      pace_(options_.pace) {
+  if (!options_.latches) return;
+  marks_.emplace(store, cluster, options_.latches->marks, 2 * options_.records_in_flight + 1,
+                 [this] { return MakeRoom(0); });
+}
 
 // Nothing behind an overdue record can be confirmed before it is. But each record that landed would
 // start the candidates' wait again, for a leader that may never hear from the store.
@@ -103,6 +107,11 @@ Task<Bytes> LogWriter::Seal(const Record& record) const {
 }
 
 Task<> LogWriter::Create(Attempt& attempt) {
+  if (marks_) {
+    const auto [own, next] = co_await marks_->Take();
+    attempt.mark = own;
+    attempt.confirmation.record.latches = {.gate = options_.latches->gate, .marks = {next}};
+  }
   attempt.confirmation.object = co_await Seal(attempt.confirmation.record);
   const Status written = co_await Write(attempt);
   if (deposed_) co_return;
@@ -121,10 +130,7 @@ Task<Status> LogWriter::Write(Attempt& attempt) {
   for (Backoff backoff = RetryPauses();; co_await backoff.Wait()) {
     const Status written = co_await TryToWrite(attempt);
     if (written.Is(ErrorCode::kFull) && options_.make_room) {
-      // A deposed leader must not take the room that its successor needs.
-      if (Status open = co_await options_.look_at_gate(); open.Is(ErrorCode::kExists))
-        co_return open;
-      co_await options_.make_room(attempt.confirmation.object.size());
+      CO_RETURN_IF_ERROR(co_await MakeRoom(attempt.confirmation.object.size()));
     } else if (!written.Is(ErrorCode::kUnavailable)) {
       co_return written;
     } else {
@@ -137,7 +143,28 @@ Task<Status> LogWriter::Write(Attempt& attempt) {
   }
 }
 
-// The look begins as soon as the record is durable, so it runs beside any reading of the id (O4).
+// A deposed leader must not take the room that its successor needs.
+Task<Status> LogWriter::MakeRoom(uint64_t bytes) const {
+  if (Status open = co_await options_.look_at_gate(); open.Is(ErrorCode::kExists)) co_return open;
+  if (options_.make_room) co_await options_.make_room(bytes);
+  co_return kOk;
+}
+
+Task<Status> LogWriter::Mark(Attempt& attempt) {
+  const Slot slot = attempt.confirmation.record.position.slot;
+  for (Backoff backoff = RetryPauses();; co_await backoff.Wait()) {
+    ++attempt.raises;
+    const Result<Copies> sent =
+        co_await WriteLatch(store_, cluster_, LatchName(*attempt.mark), slot.value);
+    if (sent.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(co_await MakeRoom(0));
+    if (!sent.ok()) continue;
+    marks_->Return(*std::exchange(attempt.mark, {}), attempt.raises > 1 ? Copies::kSeveral : *sent);
+    co_return kOk;
+  }
+}
+
+// The next step begins as soon as the record is durable, so it runs beside any reading of the id
+// (O4).
 Task<Status> LogWriter::TryToWrite(Attempt& attempt) {
   const std::string name = RecordName(attempt.confirmation.record.position);
   const Bytes object = attempt.confirmation.object;
@@ -145,7 +172,7 @@ Task<Status> LogWriter::TryToWrite(Attempt& attempt) {
   if (PLANTED_BUG("look_beside_write")) stored.Set({});
   TaskScope scope;
   attempt.looked = {};
-  scope.Spawn(LookAfter(stored.future(), attempt.looked));
+  scope.Spawn(LookAfter(stored.future(), attempt));
   const Instant began = Now();
   const Future<Status> created = store_.CreateInSteps(name, object, Lane::kLog, stored);
   // No handler may run inside Append.
@@ -169,12 +196,19 @@ void LogWriter::PassOnStored() {
 
 // A look also answers for the records that were durable before it began, so a slow one holds them
 // up only until the next is over.
-Task<> LogWriter::LookAfter(Future<Done> stored, Promise<Status> looked) const {
+Task<> LogWriter::LookAfter(Future<Done> stored, Attempt& attempt) {
   co_await stored;
+  const Promise<Status> looked = attempt.looked;
+  if (attempt.mark) {
+    if (const Status marked = co_await Mark(attempt); !marked.ok()) {
+      looked.Set(marked);
+      co_return;
+    }
+  }
   for (Backoff backoff = RetryPauses();; co_await backoff.Wait()) {
     std::vector<Promise<Status>> askers = {looked};
     for (const Attempt& other : unconfirmed_) {
-      if (other.stored || PLANTED_BUG("look_answers_for_unsynced_record"))
+      if ((other.stored && !other.mark) || PLANTED_BUG("look_answers_for_unsynced_record"))
         askers.push_back(other.looked);
     }
     const Status open = co_await options_.look_at_gate();

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/task.h"
+#include "log/marks.h"
 #include "log/record.h"
 #include "log/store_pace.h"
 #include "store/store.h"
@@ -21,7 +22,8 @@ struct Confirmation {
 };
 
 // Appends to one epoch's directory, with a few creates in flight, and confirms them in order. Each
-// record is written and synced, then the gate is looked at, and only then is it confirmed (L3).
+// record is written and synced, then marked if the epoch has latches, then the gate is looked at,
+// and only then is it confirmed (L3).
 class LogWriter {
  public:
   struct Options {
@@ -30,6 +32,8 @@ class LogWriter {
     std::function<bool()> compresses = [] { return false; };
     // As the election found it.
     StorePace pace;
+    // Those that the epoch's start names.
+    std::optional<Latches> latches;
     // If set, large records are sealed there, and compressed whatever `compresses` says.
     Executor* background = nullptr;
     // As LookAtGate.
@@ -66,8 +70,10 @@ class LogWriter {
   struct Attempt {
     Confirmation confirmation;
     bool stored = false;
+    std::optional<Latch> mark;  // Until it has been raised.
+    int raises = 0;
     bool passed_gate = false;
-    Promise<Status> looked;  // Once it is stored, any look that begins may set this.
+    Promise<Status> looked;  // Once it is stored and marked, any look that begins may set this.
   };
 
   void Split(const Bytes& batch, Duration lease);
@@ -79,7 +85,10 @@ class LogWriter {
   Task<> Create(Attempt& attempt);
   Task<Status> Write(Attempt& attempt);
   Task<Status> TryToWrite(Attempt& attempt);
-  Task<> LookAfter(Future<Done> stored, Promise<Status> looked) const;
+  // Fails with kExists if the gate is closed.
+  Task<Status> MakeRoom(uint64_t bytes) const;
+  Task<Status> Mark(Attempt& attempt);
+  Task<> LookAfter(Future<Done> stored, Attempt& attempt);
 
   Store& store_;
   ClusterId cluster_;
@@ -92,6 +101,7 @@ class LogWriter {
   std::deque<Record> waiting_;
   std::deque<Attempt> unconfirmed_;
   size_t stored_ = 0;  // So many of those, from the first on, are durable.
+  std::optional<Marks> marks_;
   TaskScope tasks_;
 };
 

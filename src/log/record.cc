@@ -44,6 +44,9 @@ Result<Record> UnsealNamed(ClusterId cluster, const std::string& name, const Byt
   if (record.panel && (record.panel->id.epoch != epoch.number || !IsSound(*record.panel))) {
     return MakeError(ErrorCode::kCorrupt, "{} names impossible deputies", name);
   }
+  if (record.latches && record.latches->marks.empty()) {
+    return MakeError(ErrorCode::kCorrupt, "{} names no mark", name);
+  }
   if (const EpochStart* start = record.start();
       start != nullptr && (start->leadership.epoch != epoch || record.confirmed != Slot{} ||
                            start->previous.number < 0 || start->previous.number >= epoch.number)) {

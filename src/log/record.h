@@ -5,12 +5,14 @@
 #include <string>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/optional_fields.h"
 #include "base/result.h"
 #include "layers/manifest.h"
 #include "layers/panel.h"
+#include "store/latch.h"
 
 namespace varve {
 
@@ -46,6 +48,19 @@ struct Successor {
   Duration time_needed{};
 };
 
+// What an epoch proves its gate and its end by, in a store that needs latches.
+struct Latches {
+  // A candidate raises it before it seeks the end of the log.
+  Latch gate;
+  // The first is the next slot's. A start has more, for its leader to go on with.
+  std::vector<Latch> marks;
+  // Only a start has these. They choose the next start.
+  std::vector<Round> rounds;
+};
+
+// A write that is cut short can destroy a mark, so no record names its own for the next slot.
+inline constexpr size_t kLeastMarks = 2;
+
 struct Record {
   LogPosition position;
   // The writer had confirmed this slot and all before it. Unset in a start.
@@ -60,6 +75,8 @@ struct Record {
   std::optional<Panel> panel;
   std::variant<BatchPart, EpochStart, CompressedPart> body;
   OptionalFields optional_fields;
+  // Set in all of an epoch's records, or in none.
+  std::optional<Latches> latches;
 
   const EpochStart* start() const { return std::get_if<EpochStart>(&body); }
   size_t bytes() const;

@@ -2,7 +2,6 @@
 
 #include "base/hooks.h"
 #include "catalog/anchors.h"
-#include "log/epochs.h"
 
 namespace varve {
 
@@ -21,7 +20,7 @@ Task<Result<Root>> RootWriter::Settle(Root root) {
     if (!is_own) CO_RETURN_IF_ERROR(co_await MakeDurable(newest));
     if (newest.settled && newest.checkpoint.id >= root.checkpoint.id) co_return newest;
     if (!PLANTED_BUG("root_written_behind_gate")) {
-      CO_RETURN_IF_ERROR(co_await LookAtGate(store_, cluster_, epoch_));
+      CO_RETURN_IF_ERROR(co_await LookAtGate(store_, cluster_, gate_));
     }
     if (newest.checkpoint.id > root.checkpoint.id) root = newest;
     root.number = newest.number + 1;
@@ -39,7 +38,7 @@ Task<Status> RootWriter::MakeDurable(Root found) {
   CO_ASSIGN_OR_RETURN(const bool exists,
                       co_await store_.Exists(roots_.NameOf(found.number), Lane::kLog));
   if (exists) co_return kOk;
-  CO_RETURN_IF_ERROR(co_await LookAtGate(store_, cluster_, epoch_));
+  CO_RETURN_IF_ERROR(co_await LookAtGate(store_, cluster_, gate_));
   const Status created = co_await roots_.Create(found);
   co_return created.Is(ErrorCode::kExists) ? kOk : created;
 }

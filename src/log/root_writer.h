@@ -4,6 +4,7 @@
 
 #include "base/task.h"
 #include "catalog/roots.h"
+#include "log/epochs.h"
 
 namespace varve {
 
@@ -15,8 +16,8 @@ namespace varve {
 // writer's is therefore settled, and only a settled root allows deletes (L10).
 class RootWriter {
  public:
-  RootWriter(Store& store, ClusterId cluster, Roots& roots, Epoch epoch)
-      : store_(store), cluster_(cluster), roots_(roots), epoch_(epoch) {}
+  RootWriter(Store& store, ClusterId cluster, Roots& roots, GateId gate)
+      : store_(store), cluster_(cluster), roots_(roots), gate_(gate) {}
 
   // Gives a settled root that names this checkpoint, or a later one. It must be no older than the
   // last which earlier epochs committed, and `confirmed` at or after the slot that committed it.
@@ -30,7 +31,7 @@ class RootWriter {
   Store& store_;
   ClusterId cluster_;
   Roots& roots_;
-  Epoch epoch_;
+  GateId gate_;
   std::optional<int64_t> last_written_;  // Unset unless this writer's last create succeeded.
 };
 

@@ -6,8 +6,8 @@
 
 #include "base/async.h"
 #include "base/hooks.h"
-#include "log/epochs.h"
 #include "log/listing.h"
+#include "store/absence.h"
 #include "store/find.h"
 
 namespace varve {
@@ -55,6 +55,8 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
   // The record that committed the checkpoint is still to be read, and will state the lease and
   // the panel.
   delivered_panel_.reset();
+  delivered_latches_.reset();
+  if (!root.rounds.empty()) first_turnstile_ = root.rounds.front().turnstile;
   tail_ = {.moved_at = Now(),
            .last_writer = epoch.number,
            .last_start = epoch.number,
@@ -218,10 +220,16 @@ Task<Result<Tailer::Found>> Tailer::OnMissing(Instant asked_at, Extent reached_t
   const Epoch from = epoch_;
   TaskScope scope;
   const auto search = Start(scope, ReadLaterEpochs(store_, cluster_, from, tail_.last_claim));
+  const Future<bool> proof = Start(scope, IsProvedEnd());
   CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Advance());
   if (root.cut_epoch.number > missing.epoch.number + kLeastEpochsJumped)
     co_return Found::kCollected;
-  CO_ASSIGN_OR_RETURN(LaterEpochs later, co_await search);
+  Result<LaterEpochs> found = co_await search;
+  // Such a store never says that a start is lost, so nobody waits for one that a checkpoint covers.
+  if (!found.ok() && NeedsLatches(store_) && next_.slot <= root.cut_slot)
+    co_return Found::kCollected;
+  CO_ASSIGN_OR_RETURN(LaterEpochs later, std::move(found));
+  tail_is_proved_ = co_await proof;
   if (next_ != missing || epoch_ != from) co_return Found::kMore;
 
   tail_.OnLastClaim(later.last_claim, Now());
@@ -237,20 +245,35 @@ Task<Result<Tailer::Found>> Tailer::OnMissing(Instant asked_at, Extent reached_t
       co_return Found::kCollected;
     }
     if (missing.slot <= reached_then.slot) {
-      co_return MakeError(ErrorCode::kCorrupt, "{} was confirmed, but is missing from the store",
-                          RecordName(missing));
+      co_return MissingFrom(store_, fmt::format("{} was confirmed, but is missing from the store",
+                                                RecordName(missing)));
     }
-    co_return MakeError(ErrorCode::kCorrupt, "epoch {} has begun, but {} is missing from the store",
-                        reached_then.epoch,
-                        later.last_claim < reached_then.epoch
-                            ? ClaimName(cluster_, later.last_claim + 1)
-                            : StartName(cluster_, reached_then.epoch));
+    co_return MissingFrom(
+        store_,
+        fmt::format("epoch {} has begun, but {} is missing from the store", reached_then.epoch,
+                    later.last_claim < reached_then.epoch
+                        ? ClaimName(cluster_, later.last_claim + 1)
+                        : StartName(cluster_, reached_then.epoch)));
   }
-  if (missing.slot > root.cut_slot) {
+  if (missing.slot > root.cut_slot && tail_is_proved_) {
     if (!absences_.empty() && absences_.back().slot == missing.slot) absences_.pop_back();
     absences_.push_back({missing.slot, asked_at});
   }
   co_return has_gap() ? Found::kMore : Found::kTail;
+}
+
+Task<bool> Tailer::IsProvedEnd() {
+  if (next_.epoch.number == 0 && first_turnstile_) {
+    const Result<uint64_t> raised = co_await ReadLatch(store_, cluster_, LatchName(*first_turnstile_));
+    co_return raised.ok() && *raised == 0;
+  }
+  const std::optional<Latches> latches = last_latches();
+  if (!latches) co_return true;
+  TaskScope scope;
+  const auto gate = Start(scope, ReadLatch(store_, cluster_, LatchName(latches->gate)));
+  const Result<bool> marked = co_await IsMarked(store_, cluster_, *latches, next_.slot);
+  const Result<uint64_t> closed = co_await gate;
+  co_return marked.ok() && !*marked && closed.ok() && *closed == 0;
 }
 
 Status Tailer::Follow(std::vector<Record> starts) {
@@ -332,6 +355,11 @@ Task<Status> Tailer::ForgetVanished() {
   co_return kOk;
 }
 
+std::optional<Latches> Tailer::last_latches() const {
+  if (!NeedsLatches(store_)) return std::nullopt;
+  return unconfirmed_.empty() ? delivered_latches_ : unconfirmed_.back().record.latches;
+}
+
 Slot Tailer::last_batch() const {
   Slot slot = next_.slot - 1;
   for (const auto& [record, read_at] : unconfirmed_ | std::views::reverse) {
@@ -386,6 +414,7 @@ void Tailer::Deliver() {
     epoch_ = record.position.epoch;
     tail_.confirmed_at = Now();
     delivered_panel_ = record.panel;
+    delivered_latches_ = record.latches;
     unconfirmed_.pop_front();
   }
   // An absence counts only once its slot has been filled: a log that stands still may have no

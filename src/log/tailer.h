@@ -11,6 +11,7 @@
 #include "base/task.h"
 #include "cache/cache.h"
 #include "catalog/roots.h"
+#include "log/epochs.h"
 #include "log/record.h"
 #include "log/tail.h"
 #include "store/store.h"
@@ -59,6 +60,9 @@ class Tailer {
   // goes on, next() moves or has_gap() becomes true.
   Task<Status> LookBeyond();
 
+  // Whether the latches bear out that nothing had been confirmed from the next slot on.
+  Task<bool> IsProvedEnd();
+
   // Goes back to the first unconfirmed record that a power cut has taken from the store, if any.
   Task<Status> ForgetVanished();
 
@@ -77,10 +81,16 @@ class Tailer {
   const std::optional<Panel>& last_panel() const {
     return unconfirmed_.empty() ? delivered_panel_ : unconfirmed_.back().record.panel;
   }
+  // The same. Unset too if the store has since been copied to one that needs none.
+  std::optional<Latches> last_latches() const;
+  // Of the epoch of the last record that has been delivered.
+  GateId gate() const { return GateOf(epoch_, delivered_latches_); }
   const Tail& tail() const { return tail_; }
   const Pushes& pushes() const { return pushes_; }
   // Whether the log is known to go further than it can be delivered yet.
   bool has_gap() const { return reached().Covers(next_) || failure_; }
+  // After a poll that found the tail, whether nothing beyond it had been acknowledged.
+  bool tail_is_proved() const { return tail_is_proved_; }
   // Everything acknowledged before this has been delivered, by the store's evidence alone (F4).
   Instant fresh_at() const { return fresh_at_; }
 
@@ -135,6 +145,8 @@ class Tailer {
 
   Epoch epoch_;  // Of the last record delivered.
   std::optional<Panel> delivered_panel_;
+  std::optional<Latches> delivered_latches_;
+  std::optional<Latch> first_turnstile_;  // While it is down, the cluster has had no leader.
   LogPosition next_;
   Slot confirmed_;
   // By roots and listings. They confirm no record, since it may lie beyond a seal.
@@ -149,6 +161,7 @@ class Tailer {
   int64_t read_ahead_ = 1;
   std::optional<Behind> behind_;
   std::deque<Absence> absences_;
+  bool tail_is_proved_ = false;
   Instant fresh_at_ = kLongAgo;
   std::optional<Error> failure_;
 };

@@ -34,7 +34,8 @@ constexpr size_t kRecordBytesPerBucket = 48;
 
 Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
                      const Census& census, Reserve& reserve, const Tuning& tuning,
-                     LogPosition first, StorePace pace, Handlers handlers)
+                     LogPosition first, StorePace pace, std::optional<Latches> latches,
+                     Handlers handlers)
     : store_(*storage.store),
       views_(views),
       census_(census),
@@ -59,6 +60,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
            .records_in_flight = tuning.records_in_flight,
            .compresses = [this] { return nodes_ >= tuning_.compress_from_nodes; },
            .pace = pace,
+           .latches = std::move(latches),
            .background = &background,
            .look_at_gate = handlers_.look_at_gate,
            .name_panel = handlers_.name_panel,

@@ -45,7 +45,7 @@ class Sequencer {
   // found.
   Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
             const Census& census, Reserve& reserve, const Tuning& tuning, LogPosition first,
-            StorePace pace, Handlers handlers);
+            StorePace pace, std::optional<Latches> latches, Handlers handlers);
 
   // Runs until the epoch is over, and says why it is.
   Task<std::string> Run();

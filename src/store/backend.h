@@ -46,6 +46,10 @@ class Backend {
 
   virtual void Create(std::string name, Bytes bytes, Lane lane, Reply<Done> reply) = 0;
   virtual void CreateOnce(std::string name, Bytes bytes, Reply<Done> reply) = 0;
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): a back end that can, keeps them.
+  virtual void Overwrite(std::string name, Bytes /*bytes*/, Reply<Copies> reply) {
+    reply(MakeError(ErrorCode::kInvalid, "this kind of store cannot overwrite {}", name));
+  }
   virtual void Exists(std::string name, Lane lane, Reply<bool> reply) = 0;
   virtual void Get(std::string name, GetOptions options, Reply<Bytes> reply) = 0;
   virtual bool GetResident(std::string_view /*name*/, uint64_t /*offset*/,

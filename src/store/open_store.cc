@@ -46,6 +46,13 @@ class BackedStore : public Store {
                       std::move(bytes));
   }
 
+  Future<Result<Copies>> Overwrite(std::string name, Bytes bytes) override {
+    creates.Add();
+    written_bytes.Add(bytes.size());
+    return Send<Copies>(kLogCreate, /*hedged=*/true, &Backend::Overwrite, std::move(name),
+                        std::move(bytes));
+  }
+
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
     looks.Add();
     return Send<bool>(kLook, IsHedged(lane), &Backend::Exists, std::move(name), lane);

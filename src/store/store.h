@@ -33,7 +33,12 @@ struct GetOptions {
   // For an object found by looking, whose writer may have died before syncing it: make sure that
   // it will survive a power cut before returning it.
   bool durable = false;
+  // For an object that is overwritten. It is sent as Exists is, and no cache gives it.
+  bool changes = false;
 };
+
+// How many copies of a request the store may have been sent. All but one of them may yet land.
+enum class Copies : uint8_t { kOne, kSeveral };
 
 // What a store has found wrong with the settings that a request was made with.
 enum class Refusal : uint8_t {
@@ -64,9 +69,9 @@ struct ObjectInfo {
   std::optional<Timestamp> modified;
 };
 
-// Shared object storage. An object is visible only when whole, and never changes. Names are paths
-// such as "log/1-a/7". Any thread may call, and no call blocks. kUnavailable means that the request
-// may or may not have taken effect, or may still.
+// Shared object storage. An object is visible only when whole, and only a latch changes. Names are
+// paths such as "log/1-a/7". Any thread may call, and no call blocks. kUnavailable means that the
+// request may or may not have taken effect, or may still.
 class Store {
  public:
   virtual ~Store() = default;
@@ -86,9 +91,13 @@ class Store {
   // even in a store that lets a create replace an object. After kUnavailable it may yet do so.
   virtual Future<Status> CreateOnce(std::string name, Bytes bytes) = 0;
 
-  // Whether the name was taken at some moment during the call. Use this, and not a get's kNotFound,
-  // wherever a false "absent" would lose data: a failing store is least able to get this answer
-  // wrong. No cache gives it, and in Lane::kLog it waits behind no other kind of request.
+  // Writes a small object in Lane::kLog, whether or not the name is taken. Succeeds once it is
+  // durable, and no get gives the earlier bytes after that. Only a store that needs latches can.
+  virtual Future<Result<Copies>> Overwrite(std::string name, Bytes bytes) = 0;
+
+  // Whether the name was taken at some moment during the call. It errs less than a get, but false
+  // proves nothing in a store that needs latches. No cache gives it, and in Lane::kLog it waits
+  // behind no other kind of request.
   virtual Future<Result<bool>> Exists(std::string name, Lane lane) = 0;
 
   // Fails with kNotFound. The result is short, or empty, if the object ends within the range.

@@ -27,6 +27,9 @@ class Passthrough : public Store {
   Future<Status> CreateOnce(std::string name, Bytes bytes) override {
     return store_.CreateOnce(std::move(name), std::move(bytes));
   }
+  Future<Result<Copies>> Overwrite(std::string name, Bytes bytes) override {
+    return store_.Overwrite(std::move(name), std::move(bytes));
+  }
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
     return store_.Exists(std::move(name), lane);
   }

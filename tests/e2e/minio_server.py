@@ -16,7 +16,7 @@ SECRET = uuid.uuid4().hex
 
 
 @contextlib.contextmanager
-def running_minio(directory, *pools):
+def running_minio(directory, *pools, prefix=(), **variables):
     """Serves `pools` of drives in `directory`. The AWS_ variables point at it meanwhile."""
     if shutil.which("minio") is None:
         missing = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
@@ -28,7 +28,7 @@ def running_minio(directory, *pools):
         for name, value in server.client_environment().items():
             patch.setenv(name, value)
         # MINIO_CI_CD lets several drives share the root's file system.
-        command = server.command(directory, *pools, MINIO_CI_CD="1")
+        command = [*prefix, *server.command(directory, *pools, MINIO_CI_CD="1", **variables)]
         with spawn(command, directory / "minio.log") as process:
             try:
                 server.wait_until_ready()

@@ -30,6 +30,9 @@ class MeteredStore : public Store {
   Future<Status> CreateOnce(std::string name, Bytes contents) override {
     return store_.CreateOnce(std::move(name), std::move(contents));
   }
+  Future<Result<Copies>> Overwrite(std::string name, Bytes contents) override {
+    return store_.Overwrite(std::move(name), std::move(contents));
+  }
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
     return store_.Exists(std::move(name), lane);
   }

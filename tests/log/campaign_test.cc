@@ -168,7 +168,7 @@ TEST_F(CampaignTest, LeavesTheOldGateClosedForGoodThoughAnUnsyncedClaimClosedIt)
   node_.Stand();
   EXPECT_EQ(*node_.Finish(), Outcome::kWon);
   objects_.CutPower();
-  EXPECT_TRUE(box_.Run(LookAtGate(box_.store(), kCluster, kOld)).Is(ErrorCode::kExists));
+  EXPECT_TRUE(box_.Run(LookAtGate(box_.store(), kCluster, {kOld})).Is(ErrorCode::kExists));
 }
 
 // A power cut takes the claim, the old leader confirms a record, and the number is claimed again.

@@ -38,7 +38,7 @@ class LookAfterARecord : public testing::Test {
                     kSlot,
                     {.record_bytes = kMiB,
                      .records_in_flight = 2,
-                     .look_at_gate = [this] { return LookAtGate(store_, kCluster, kSlot.epoch); },
+                     .look_at_gate = [this] { return LookAtGate(store_, kCluster, {kSlot.epoch}); },
                      .on_confirmed = [this](const Confirmation&) { outcome_ += "confirmed"; },
                      .on_deposed = [this](const Error&) { outcome_ = "deposed"; }}};
 };

@@ -39,7 +39,7 @@ class RootWriterTest : public testing::Test {
   Sandbox box_;
   SimStore& objects_ = box_.objects();
   Roots roots_{box_.store(), kCluster};
-  RootWriter writer_{box_.store(), kCluster, roots_, {1, 10}};
+  RootWriter writer_{box_.store(), kCluster, roots_, {.epoch = {1, 10}}};
   TaskScope tasks_;
 };
 

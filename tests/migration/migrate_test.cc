@@ -224,9 +224,9 @@ TEST(Migration, IsSafeToKillAtEveryRequest) {
       }
       // So that the request is sometimes half done.
       cluster.RunFor(cuts_power ? 700us : 0us);
+      collected = !cluster.store().Read(last);  // A power cut would undo the delete.
       cuts_power ? cluster.CutPower() : node.Kill();
       cluster.RunFor(10ms);
-      collected = !cluster.store().Read(last);
 
       ASSERT_THAT(cluster.Damaged(), IsEmpty());
       ASSERT_EQ(cluster.AddNode().Scan(), kStory);

@@ -140,7 +140,8 @@ Rows Cursor::Finish(TestNode& node) {
   return rows;
 }
 
-TestCluster::TestCluster(const TestOptions& options) : Deployment(options.seed, options.settings) {
+TestCluster::TestCluster(const TestOptions& options)
+    : Deployment(options.seed, options.settings, options.like_minio) {
   while (nodes_.size() < options.nodes) AddNode(options.node);
   if (!nodes_.empty()) CatchUp();
 }

@@ -149,6 +149,7 @@ struct TestOptions {
   Settings settings = {.retention = 1h, .checkpoint_interval = 1h};
   NodeOptions node;
   uint64_t seed = 1;
+  bool like_minio = false;  // From `init` on, so that the first election has latches too.
 };
 
 // Nodes are named n0, n1 and so on. Once it is made, one leads and the rest have caught up.

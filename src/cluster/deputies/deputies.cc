@@ -8,7 +8,6 @@
 #include "base/counter.h"
 #include "base/hooks.h"
 #include "cluster/deputies/deputy.h"
-#include "log/epochs.h"
 
 namespace varve {
 namespace {
@@ -223,7 +222,7 @@ Task<> Deputies::WatchGate() {
     if (!sitting()) continue;
     const Instant began = Now();
     ForEachLink(&DeputyLink::BeforeLook);
-    const Status open = co_await LookAtGateAndDoor(*storage.store, storage.cluster, epoch_);
+    const Status open = co_await LookAtGate(*storage.store, storage.cluster, gate_);
     gate_closed_ = open.Is(ErrorCode::kExists);
     if (!open.ok()) continue;
     gate_open_at_ = began;

@@ -10,6 +10,7 @@
 #include "cluster/context/context.h"
 #include "cluster/deputies/deputy_link.h"
 #include "log/deputation.h"
+#include "log/epochs.h"
 
 namespace varve {
 
@@ -19,7 +20,7 @@ class Deputies {
  public:
   using Look = std::function<Task<Status>()>;
 
-  Deputies(NodeShared& node, Epoch epoch) : node_(node), epoch_(epoch) {}
+  Deputies(NodeShared& node, GateId gate) : node_(node), gate_(gate) {}
 
   // Any thread may call these. The first two are as for Deputation.
   std::optional<Panel> OnSend(Slot slot, bool last);
@@ -52,9 +53,9 @@ class Deputies {
   size_t wanted() const;
 
   NodeShared& node_;
-  const Epoch epoch_;
+  const GateId gate_;
   mutable std::mutex mutex_;
-  Deputation deputation_{epoch_.number};  // The mutex guards only this.
+  Deputation deputation_{gate_.epoch.number};  // The mutex guards only this.
   Links chosen_;
   Links leaving_;  // No longer chosen, but the last record sent still names them.
   std::map<std::string, Instant> tried_at_;  // By address.

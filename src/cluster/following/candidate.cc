@@ -83,6 +83,7 @@ Election::Circumstances Candidate::Circumstances(Duration request) const {
       .lease_setting = lease,
       .request = request,
       .requests_in_a_create = StorePace::RequestsInACreate(*storage_.store),
+      .requests_in_a_runoff = NeedsLatches(*storage_.store) ? Runoff::kRequests : 0,
       .stagger = stagger(std::min(lease / 16, kLongestStagger)),
       .ask_stagger = asks ? std::optional(stagger(members_ * kAskStaggerPerNode)) : std::nullopt,
       .held_up = node_.starvation.held_up(),
@@ -190,7 +191,7 @@ Task<Status> Candidate::GoOn(Campaign& campaign) {
 
 Task<Status> Candidate::LeaveVacant(LogPosition position) {
   if (tailer_.next() == position) {
-    CO_RETURN_IF_ERROR(co_await varve::LeaveVacant(*storage_.store, storage_.cluster, position));
+    CO_RETURN_IF_ERROR(co_await varve::LeaveVacant(*storage_.store, storage_.cluster, tailer_));
   }
   vacancy_.reset();
   co_return kOk;

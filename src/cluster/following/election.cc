@@ -22,6 +22,11 @@ Duration TimeToClaim(const Election::Circumstances& given) {
   return 200ms + kRequestsToTakeOver * given.request;
 }
 
+// For a rival that has claimed to write its start.
+Duration TimeToStart(const Election::Circumstances& given) {
+  return (kRequestsToTakeOver + given.requests_in_a_runoff) * given.request;
+}
+
 // Nobody leads or stands, so a claim deposes nobody.
 bool IsVacant(const Tail& tail, const Election::Circumstances& given) {
   return given.held_last || (tail.campaigns() == 0 && (tail.handover || tail.last_writer == 0));
@@ -103,8 +108,9 @@ Duration Election::Patience(const Tail& tail, const Circumstances& given, Durati
   const auto doublings = std::ranges::count_if(cut_short_, [&](int64_t number) {
     return number > tail.last_writer && number < tail.last_claim;
   });
-  return std::max({lease, kRequestsToTakeOver * given.request, successor.time_needed}) *
-         (1 << doublings);
+  const Duration needed =
+      tail.campaigns() > 0 ? TimeToStart(given) : kRequestsToTakeOver * given.request;
+  return std::max({lease, needed, successor.time_needed}) * (1 << doublings);
 }
 
 Instant Election::LastSign(const Tail& tail) const {
@@ -191,7 +197,7 @@ Instant Election::ClaimTime(const Tail& tail, const Circumstances& given) const 
   Instant lease_over_at = tail.lease.over_at();
   if (tail.campaigns() > 0) {
     // The rival waits for the lease too, and then writes its start.
-    lease_over_at += kRequestsToTakeOver * given.request + kLeastSilence;
+    lease_over_at += TimeToStart(given) + kLeastSilence;
   } else if (EndsInStraggler(tail, given, replied_at_)) {
     const Duration create = given.requests_in_a_create * given.request;
     due =

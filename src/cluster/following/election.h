@@ -25,6 +25,8 @@ class Election {
     // How long this node's requests to the store take, and how many of them make a create.
     Duration request{};
     int requests_in_a_create = 1;
+    // What latches add between a rival's claim and its start.
+    int requests_in_a_runoff = 0;
     // Spreads the candidates out, so that few race for one number.
     Duration stagger{};
     // The same for asking peers. Unset if this node should not ask.

@@ -185,7 +185,7 @@ Task<Result<bool>> Follower::ReadStore() {
     REACHED("follower.fresh_from_store");
     replica.Prove({Proof::Source::kGrowingLog, tailer_.fresh_at(), replica.applied_slot(), date});
   }
-  if (*found == Tailer::Found::kTail) {
+  if (*found == Tailer::Found::kTail && tailer_.tail_is_proved()) {
     replica.Prove({Proof::Source::kStore, asked_at, tailer_.last_batch(), date});
   }
   co_return *found == Tailer::Found::kTail;

@@ -42,7 +42,7 @@ Task<Status> Salvage::OnWon(Slot last_batch) {
   if (std::exchange(lacked_room_after_, {}) != last_batch) co_return kOk;
   const Storage& storage = node_.shared.environment.storage;
   const View& view = node_.replica.view();
-  RootWriter writer(*storage.store, storage.cluster, node_.roots, view.leadership->epoch);
+  RootWriter writer(*storage.store, storage.cluster, node_.roots, node_.replica.tailer().gate());
   if (view.checkpoint->id() < view.committed_checkpoint.id) {
     CO_RETURN_IF_ERROR(co_await node_.replica.LoadCommitted());
   }

@@ -1,7 +1,5 @@
 #include "cluster/leading/gate.h"
 
-#include "log/epochs.h"
-#include "log/store_pace.h"
 #include "store/date.h"
 
 namespace varve {
@@ -18,16 +16,7 @@ Task<Status> Gate::Look() {
 
 Task<Status> Gate::LookInStore() {
   const Storage& storage = shared_.environment.storage;
-  const Instant began = Now();
-  // A rival takes over from a live leader only after a silence, so few looks need ask for its door.
-  const Duration lease = shared_.views.Load()->state->settings.lease;
-  const Duration least_silence = shared_.freezes.counted() ? lease : std::min(lease, kLeastSilence);
-  if (began <= door_seen_at_.load() + least_silence / 2) {
-    co_return co_await LookAtGate(*storage.store, storage.cluster, epoch_);
-  }
-  CO_RETURN_IF_ERROR(co_await LookAtGateAndDoor(*storage.store, storage.cluster, epoch_));
-  door_seen_at_ = began;
-  co_return kOk;
+  return LookAtGate(*storage.store, storage.cluster, id_);
 }
 
 Timestamp Gate::ProofDate() const {

@@ -6,6 +6,7 @@
 #include "base/task.h"
 #include "cluster/context/context.h"
 #include "cluster/deputies/deputies.h"
+#include "log/epochs.h"
 
 namespace varve {
 
@@ -13,12 +14,14 @@ namespace varve {
 // this node still led when the look began (F3). Any thread may call.
 class Gate : public std::enable_shared_from_this<Gate> {
  public:
-  Gate(NodeShared& shared, Epoch epoch) : shared_(shared), epoch_(epoch) {}
+  Gate(NodeShared& shared, GateId id) : shared_(shared), id_(id) {}
 
   // As LookAtGate. Deputies answer in the store's place, if they can (D2).
   Task<Status> Look();
+  // The same, whatever deputies say.
+  Task<Status> LookInStore();
 
-  Epoch epoch() const { return epoch_; }
+  Epoch epoch() const { return id_.epoch; }
   Deputies& deputies() { return deputies_; }
 
   // The store's date, for a proof. Zero if the log may lack a freeze of this machine, since the
@@ -28,12 +31,9 @@ class Gate : public std::enable_shared_from_this<Gate> {
   void OnFreezesLogged(Instant noticed_at) { freezes_logged_ = noticed_at; }
 
  private:
-  Task<Status> LookInStore();
-
   NodeShared& shared_;
-  const Epoch epoch_;
-  Deputies deputies_{shared_, epoch_};
-  std::atomic<Instant> door_seen_at_ = Now();
+  const GateId id_;
+  Deputies deputies_{shared_, id_};
   std::atomic<Instant> freezes_logged_ = Now();
 };
 

@@ -27,6 +27,7 @@ Leader::Leader(NodeContext& node)
       sequencer_(node.shared.environment.storage, *node.shared.environment.background,
                  node.shared.views, downstream_, reserve_, node.shared.tuning,
                  {epoch_, node.replica.applied_slot() + 1}, node.election_pace,
+                 node.replica.tailer().last_latches(),
                  {.on_confirmed = std::bind_front(&Leader::OnConfirmed, this),
                   .on_handover =
                       [this] {
@@ -40,7 +41,7 @@ Leader::Leader(NodeContext& node)
                   .may_have_thawed = [this] { return MayHaveThawed(node_.shared.freezes); },
                   .on_deadline = std::bind_front(&Leader::OnDeadline, this)}),
       collector_({*node.shared.environment.storage.store, node.shared.environment.storage.cluster,
-                  node.roots, epoch_},
+                  node.roots, node.replica.tailer().gate()},
                  downstream_, reserve_, *node.shared.environment.flush, epoch_,
                  node.shared.tuning.retire_patience),
       checkpointer_(node.shared.views,

@@ -29,7 +29,7 @@ Task<Done> ServeUntil(Promise<Done> ended, NodeShared& shared, std::shared_ptr<G
 Prover::Prover(NodeContext& node, Sequencer& sequencer, std::shared_ptr<const DueWrites> due_writes)
     : node_(node),
       sequencer_(sequencer),
-      gate_(std::make_shared<Gate>(node.shared, node.replica.view().leadership->epoch)),
+      gate_(std::make_shared<Gate>(node.shared, node.replica.tailer().gate())),
       due_writes_(std::move(due_writes)) {
   tasks_.Spawn(RunDesk());
 }
@@ -51,8 +51,8 @@ Task<> Prover::RunDeputies(Promise<Done> ended) {
   std::ignore = RunOn(*node_.shared.environment.proofs,
                       [gate = gate_, ended] { return gate->deputies().RunUntil(ended); });
   for (;; co_await Sleep(kDeputiesInterval)) {
-    if (!gate_->deputies().sitting() || Now() < looked_at_ + kDeputiesInterval / 2) continue;
-    const Status open = co_await Within(Now() + 4 * kDeputiesInterval, Look());
+    if (!gate_->deputies().sitting()) continue;
+    const Status open = co_await Within(Now() + 4 * kDeputiesInterval, ProveBy(&Gate::Look));
     if (open.Is(ErrorCode::kExists)) sequencer_.OnDeposed(open.error());
   }
 }
@@ -65,9 +65,9 @@ Task<> Prover::RunDesk() {
   sequencer_.OnDeposed(co_await deposed.future());
 }
 
-Task<Status> Prover::Look() {
-  const Instant sent_at = looked_at_ = Now();
-  CO_RETURN_IF_ERROR(co_await gate_->Look());
+Task<Status> Prover::ProveBy(Task<Status> (Gate::*look)()) {
+  const Instant sent_at = Now();
+  CO_RETURN_IF_ERROR(co_await std::invoke(look, gate_));
   if (gate_->deputies().vouched_at() >= sent_at) sequencer_.OnVouched();
   Freezes& freezes = node_.shared.freezes;
   freezes.CheckHostClock();

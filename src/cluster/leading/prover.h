@@ -17,14 +17,15 @@ class Prover {
   Prover(NodeContext& node, Sequencer& sequencer, std::shared_ptr<const DueWrites> due_writes);
   ~Prover();
 
-  // As LookAtGate.
-  Task<Status> Look();
+  // As LookAtGate. Only the store confirms a record, since a takeover tells the deputies nothing.
+  Task<Status> Look() { return ProveBy(&Gate::LookInStore); }
 
   // As for Deputation.
   std::optional<Panel> OnSend(Slot slot, bool last) { return gate_->deputies().OnSend(slot, last); }
   void OnConfirmed(Slot slot);
 
  private:
+  Task<Status> ProveBy(Task<Status> (Gate::*look)());
   Task<> RunDesk();
   Task<> RunDeputies(Promise<Done> ended);
 
@@ -33,7 +34,6 @@ class Prover {
   const std::shared_ptr<Gate> gate_;
   const std::shared_ptr<const DueWrites> due_writes_;
   Instant frozen_at_ = Now();  // The sequencer knows of any long freeze before this.
-  Instant looked_at_ = kLongAgo;
   Promise<Done> ended_;
   std::optional<Promise<Done>> deputies_ended_;  // Once the cluster has asked for some.
   TaskScope tasks_;

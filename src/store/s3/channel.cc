@@ -113,7 +113,7 @@ Task<S3Answer> S3Channel::Attempt(const S3Request& request) {
   S3Answer answer = co_await race.winner.future();
   if (answer.http.status == 0) endpoint_.LeaveIfSilent(start, Now());
   if (hedged && !answer.passing()) timer.Record(Elapsed(start, Now()));
-  answer.resent = race.sent > 1;
+  answer.resent = race.sent > 1 || answer.http.resent;
   co_return answer;
 }
 

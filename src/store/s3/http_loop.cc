@@ -58,6 +58,8 @@ class Transfer {
     }
     // libcurl silently sends a request again if a connection that it had used before dies.
     if (request.once) Set(CURLOPT_FRESH_CONNECT, 1L);
+    Set(CURLOPT_PREREQFUNCTION, &Transfer::OnSend);
+    Set(CURLOPT_PREREQDATA, this);
     if (!ca_file.empty()) Set(CURLOPT_CAINFO, ca_file.c_str());
     // With a directory of authorities as well, libcurl parses the file for every connection.
     Set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
@@ -99,6 +101,7 @@ class Transfer {
         TimeOf(CURLINFO_STARTTRANSFER_TIME_T) - TimeOf(CURLINFO_PRETRANSFER_TIME_T);
     response.date = Timestamp{} + std::chrono::seconds(
                                       std::max<time_t>(curl_getdate(Header("Date"), nullptr), 0));
+    response.resent = sends_ > 1;
     response.server = Header("Server");
     response.expiration = Header("X-Amz-Expiration");
     if (request_.method == "HEAD") {
@@ -123,6 +126,12 @@ class Transfer {
   }
 
  private:
+  static int OnSend(Transfer* transfer, char* /*server*/, char* /*own*/, int /*server_port*/,
+                    int /*own_port*/) {
+    ++transfer->sends_;
+    return CURL_PREREQFUNC_OK;
+  }
+
   static size_t Supply(char* buffer, size_t /*one*/, size_t size, Transfer* transfer) {
     const std::string_view left = transfer->request_.body.view().substr(transfer->sent_);
     if (transfer->allowed_ == 0 && !left.empty()) {
@@ -181,6 +190,7 @@ class Transfer {
   curl_slist* headers_ = nullptr;
   curl_slist* addresses_ = nullptr;
   std::array<char, CURL_ERROR_SIZE> error_{};
+  int sends_ = 0;
   size_t sent_ = 0;
   size_t allowed_ = 0;
   Signal starved_;

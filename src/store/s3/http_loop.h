@@ -43,6 +43,7 @@ struct HttpResponse {
   std::string expiration;    // When a lifecycle rule will delete the object, if one will.
   int quorum = 0;            // What a health check of MinIO's gives, or zero.
   Duration to_first_byte{};  // From when the request was sent.
+  bool resent = false;       // libcurl sent it again, since its connection had died.
 };
 
 // A thread that runs coroutines and their HTTP requests, over its own pool of connections.

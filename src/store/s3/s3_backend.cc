@@ -35,6 +35,7 @@ Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions o
   S3Request request{.method = "GET", .key = channel.settings().prefix + name};
   const bool ranged = options.offset != 0 || options.size != GetOptions::kToEnd;
   if (ranged) request.headers["range"] = RangeHeader(options);
+  if (options.changes) request.headers["cache-control"] = "no-cache";
   const S3Answer answer = co_await channel.Call(request, std::move(abandoned));
   // The log takes kNotFound to mean that the object does not exist. A 404 from a proxy, or for a
   // missing bucket, does not show that.
@@ -48,7 +49,6 @@ Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions o
   co_return Bytes::Copy(body.view().substr(std::min(options.offset, body.size()), options.size));
 }
 
-// With failing drives, MinIO can answer a GET with NoSuchKey. It answers a HEAD with a 503.
 Task<Result<bool>> HeadObject(S3Channel& channel, std::string name) {
   const S3Request request{.method = "HEAD",
                           .key = channel.settings().prefix + name,
@@ -125,6 +125,16 @@ Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, PutOpt
     if (found.ok() && *found == bytes) co_return synced;
   }
   co_return MakeError(ErrorCode::kExists, "{} already exists", name);
+}
+
+Task<Result<Copies>> OverwriteObject(S3Channel& channel, std::string name, Bytes bytes) {
+  const S3Request request{.method = "PUT",
+                          .key = channel.settings().prefix + name,
+                          .headers = {{"content-type", "application/octet-stream"}},
+                          .body = std::move(bytes)};
+  const S3Answer answer = co_await channel.Call(request);
+  if (!answer.ok()) co_return answer.Explain(channel.settings(), request);
+  co_return answer.resent ? Copies::kSeveral : Copies::kOne;
 }
 
 Task<Status> PutRecord(S3Channel& channel, std::string name, Bytes bytes, UploadRate* rate) {
@@ -224,6 +234,10 @@ class S3Backend : public Backend {
         PutOptions{.once = true});
   }
 
+  void Overwrite(std::string name, Bytes bytes, Reply<Copies> reply) override {
+    Run(log_, std::move(reply), OverwriteObject, std::move(name), std::move(bytes));
+  }
+
   void Exists(std::string name, Lane lane, Reply<bool> reply) override {
     Run(lane == Lane::kLog ? log_looks_ : ChannelOf(lane), std::move(reply), HeadObject,
         std::move(name));
@@ -236,7 +250,8 @@ class S3Backend : public Backend {
       channel.line().Join();
       Spawn(channel, GetWhileWanted(channel, std::move(name), options, std::move(reply)));
     } else {
-      Run(ChannelOf(options.lane), std::move(reply), GetObject, std::move(name), options, nullptr);
+      Run(options.changes ? log_looks_ : ChannelOf(options.lane), std::move(reply), GetObject,
+          std::move(name), options, nullptr);
     }
   }
 

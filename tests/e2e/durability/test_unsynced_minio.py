@@ -58,7 +58,7 @@ def test_a_follower_waits_for_a_sync_of_minio(
 ):
     handler = proxy.RequestHandlerClass
     ask_store, sent, landed = handler.ask_store, threading.Event(), threading.Event()
-    healed, tries = threading.Event(), []
+    killed, healed, tries = threading.Event(), threading.Event(), []
 
     def confirm_no_create_from_the_write_on(request, body):
         """Records still show, as they do before MinIO has synced them."""
@@ -66,7 +66,8 @@ def test_a_follower_waits_for_a_sync_of_minio(
             sent.set()
         if request.command != "PUT" or not sent.is_set() or healed.is_set():
             return ask_store(request, body)
-        if request.path.endswith(STEPS[: STEPS.index(step)]):
+        latch = step == ".start" and "/latches/" in request.path and killed.is_set()
+        if latch or request.path.endswith(STEPS[: STEPS.index(step)]):
             # Or the candidate would never get to that step. Nor would it after a second copy
             # was told that the door exists, since it then waits for another create's answer.
             status, answer = ask_store(request, body)
@@ -93,6 +94,7 @@ def test_a_follower_waits_for_a_sync_of_minio(
     monkeypatch.setattr(handler, "ask_store", confirm_no_create_from_the_write_on)
     wait_until(write, "the record")
     leader.kill()
+    killed.set()
     wait_until(lambda: shows(follower) or tries, "a campaign")
     time.sleep(3)  # Three leases.
     assert (shows(follower), shows(candidate)) == (False, False)

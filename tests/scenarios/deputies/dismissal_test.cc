@@ -192,6 +192,24 @@ TEST_F(Dismissing, AMistakenTakeoverAllowsNoStaleReadOnALeaderWhoseClockStood) {
   EXPECT_EQ(leader().Get("k"), "LAGGING");
 }
 
+// No clock of the panel shows the wait, and its looks at the gate come back after its creates.
+TEST_F(Dismissing, AMistakenTakeoverLosesNoWriteAndLeavesNoFork) {
+  CutThePanelOff();
+  std::ranges::for_each(seated_, &TestNode::FreezeWithClock);
+  TakeOverAndWrite();
+  SimStore::Trap looks(cluster_.store(), {StoreOp::kGet, "", leader().name()}, Fate::kHold);
+  cluster_.store().SetCutOff(leader().name(), false);
+  std::ranges::for_each(seated_, &TestNode::Thaw);
+  EXPECT_NE(Outcome(leader().Submit(Write(OpKind::kPut, "other", "lost"))), "OK");
+  looks.Release();
+  cluster_.Heal();
+  cluster_.RunFor(10s);
+  cluster_.CatchUp();
+  for (TestNode& node : cluster_.nodes()) EXPECT_EQ(node.Get("k"), "new");
+  RestartAll(cluster_);
+  EXPECT_EQ(other().Get("k"), "new");
+}
+
 TEST_F(Dismissing, AnOperatorTakesOverInAFullStore) {
   cluster_.RunFor(10s);
   std::ranges::for_each(seated_, &TestNode::Kill);

@@ -10,10 +10,11 @@ TEST_F(Vouching, FreshReadsWaitForNoStore) {
   for (TestNode& node : cluster_.nodes()) EXPECT_LT(TimeToRead(node), kStoreTime / 4);
 }
 
-TEST_F(Vouching, ACommitTakesOneRequest) {
+TEST_F(Vouching, ACommitTakesACreateAndALook) {
   const WorldTime began = cluster_.world().now();
   other().Put("k", "new");
-  EXPECT_LT(cluster_.world().now() - began, 3 * kStoreTime / 2);
+  EXPECT_THAT(cluster_.world().now() - began,
+              testing::AllOf(testing::Ge(2 * kStoreTime), testing::Lt(5 * kStoreTime / 2)));
 }
 
 TEST_F(Vouching, FreshReadsOutlastAStallOfTheStore) {

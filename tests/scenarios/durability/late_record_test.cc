@@ -200,8 +200,10 @@ TEST_P(LateRecord, ThatLandsAfterItsEpochWasCollectedIsNotAcknowledged) {
   EXPECT_FALSE(cluster.store().Read(slot));
 }
 
-// The first candidate sealed the log without the record, but its start lands too late.
-TEST_P(LateRecord, ThatASecondCandidateAdoptedOutranksTheFirstOnesStart) {
+// The first candidate sealed the log without the record, but its start lands too late. With latches
+// that start had been chosen, and the second candidate writes it. With none it is passed over.
+TEST_P(LateRecord, StaysAsASecondCandidateLeftItWhenTheFirstOnesStartLands) {
+  const std::string lock(GetParam() ? kAbsent : "old");
   const SimStore::Trap roots(cluster.store(), {StoreOp::kCreate, "roots/"}, Fate::kFail);
   SimStore::Trap start(cluster.store(), Creates(StartName(id, number), next), Fate::kHold);
   old.Kill();
@@ -210,14 +212,14 @@ TEST_P(LateRecord, ThatASecondCandidateAdoptedOutranksTheFirstOnesStart) {
   WaitUntilCaught(cluster, start);
   Land(*record);
   TestNode& adopter = cluster.AddNode();
-  ASSERT_EQ(cluster.leader().Get("lock"), "old");
+  ASSERT_EQ(cluster.leader().Get("lock"), lock);
   Land(start);
   cluster.RunFor(3s);
 
   EXPECT_TRUE(adopter.view()->leading);
-  EXPECT_EQ(next.Get("lock"), "old");
-  EXPECT_GT(cluster.times_reached("epochs.start_passed_over"), 0);
-  ExpectAfterRestarts("old", /*acknowledged=*/false);
+  EXPECT_EQ(next.Get("lock"), lock);
+  EXPECT_EQ(cluster.times_reached("epochs.start_passed_over") > 0, !GetParam());
+  ExpectAfterRestarts(lock, /*acknowledged=*/false);
 }
 
 // Here the start lands just in time, though the second candidate had read the record.

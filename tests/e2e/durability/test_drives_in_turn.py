@@ -1,0 +1,152 @@
+"""MinIO's drives go away in turn, never more than its parity. It then says "not found" of objects
+that it has kept."""
+
+import contextlib
+import itertools
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import redis
+from harness import varve, wait_until
+from minio_server import BUCKET, running_minio
+from small_disk import mounted_tmpfs
+
+STORE = f"s3://{BUCKET}/db"
+# MinIO takes a second or so to notice that a drive has gone or come back.
+NOTICE_SECONDS = 3
+
+
+class Drives:
+    """Each is a file system of its own, in the mount namespace that MinIO runs in."""
+
+    def __init__(self, machine, home, count):
+        self.enter = ["nsenter", f"--target={machine.parts[2]}", "--user", "--mount"]
+        self.enter.append("--preserve-credentials")
+        self._home = home
+        for i in range(count):
+            self._run(f"mkdir disk{i} drive{i} && mount -t tmpfs tmpfs disk{i}")
+            self._run(f"mkdir disk{i}/{BUCKET} && mount --bind disk{i} drive{i}")
+
+    def _run(self, script):
+        subprocess.run([*self.enter, "sh", "-c", f'cd "$0" && {script}', self._home], check=True)
+
+    @contextlib.contextmanager
+    def away(self, *drives):
+        for i in drives:
+            self._run(f"umount --lazy drive{i}")
+        time.sleep(NOTICE_SECONDS)
+        yield
+        for i in drives:
+            self._run(f"mount --bind disk{i} drive{i}")
+        time.sleep(NOTICE_SECONDS)
+
+
+@pytest.fixture
+def pool(tmp_path):
+    """Call it for the Drives of a MinIO that holds a new cluster."""
+    with contextlib.ExitStack() as stack:
+
+        def start(count, parity):
+            home = tmp_path / "machine"
+            drives = Drives(stack.enter_context(mounted_tmpfs(home, "rw")), home, count)
+            server = running_minio(
+                tmp_path,
+                *(f"machine/drive{i}" for i in range(count)),
+                prefix=drives.enter,
+                MINIO_STORAGE_CLASS_STANDARD=f"EC:{parity}",
+                MINIO_STORAGE_CLASS_OPTIMIZE="capacity",
+            )
+            stack.enter_context(server)
+            varve("init", "--store", STORE)
+            return drives
+
+        yield start
+
+
+def answer(node, *command):
+    """The reply, or else the word of the error."""
+    try:
+        return node.call(*command)
+    except redis.ResponseError as error:
+        if str(error).startswith("CORRUPT"):
+            raise
+        return str(error).split()[0]
+    except redis.ConnectionError:
+        return "CLOSED"
+
+
+def test_a_new_leader_waits_for_records_that_are_out_of_sight(pool, start_cluster):
+    drives = pool(5, parity=2)
+    cluster = start_cluster(1, store=STORE)
+    keys = [f"key{i}" for i in range(50)]
+    with drives.away(0, 1):
+        for key in keys:
+            wait_until(lambda key=key: cluster.nodes[0].call("PUT", key, "kept"))
+        cluster.nodes[0].kill()
+        time.sleep(NOTICE_SECONDS)  # Or MinIO would heal the last records.
+    with drives.away(2, 3):
+        newcomer = cluster.add_node(wait=False)
+        wait_until(lambda: "drives" in newcomer.log() or "leads epoch" in newcomer.log())
+    assert wait_until(lambda: newcomer.call("MGET", *keys)) == [b"kept"] * len(keys)
+
+
+def test_a_replaced_leader_does_not_lead_beside_its_successor(pool, start_cluster):
+    drives = pool(3, parity=1)
+    cluster = start_cluster(3, store=STORE)
+    old = cluster.leader()
+    old.pause()
+    with drives.away(0):
+        new = cluster.leader(among=[node for node in cluster.nodes if node is not old])
+        wait_until(lambda: new.call("PUT", "lock", "new"))
+        time.sleep(NOTICE_SECONDS)
+    with drives.away(1):
+        old.resume()
+        for _ in range(3):
+            assert answer(old, "GET", "lock") is not None
+            assert not isinstance(answer(old, "INSERT", "lock", "old"), int)
+            time.sleep(0.5)
+    for node in cluster.nodes:
+        node.kill()
+    newcomer = cluster.add_node()
+    assert wait_until(lambda: newcomer.call("GET", "lock")) == b"new"
+
+
+def test_no_write_is_lost_under_load_and_failovers(pool, start_cluster):
+    drives = pool(3, parity=1)
+    cluster = start_cluster(3, store=STORE)
+    wait_until(lambda: cluster.leader().call("CONFIG", "SET", "checkpoint-interval", "2s"))
+    acknowledged, unseen, done = [], [], threading.Event()
+
+    def work(node):
+        for i in itertools.takewhile(lambda _: not done.wait(0.01), itertools.count()):
+            if isinstance(answer(node, "PUT", f"{node.name}/{i}", "kept"), int):
+                acknowledged.append(f"{node.name}/{i}")
+            unseen.extend(key for key in acknowledged[-1:] if answer(node, "GET", key) is None)
+
+    with ThreadPoolExecutor() as threads, contextlib.ExitStack() as stack:
+        stack.callback(done.set)
+        workers = [threads.submit(work, node) for node in cluster.nodes]
+        for turn in range(2):
+            leader = cluster.leader()
+            with drives.away(turn):
+                leader.pause()
+                time.sleep(2 * NOTICE_SECONDS)
+            with drives.away(turn + 1):
+                leader.resume()
+                time.sleep(NOTICE_SECONDS)
+            count = len(acknowledged)
+            wait_until(lambda count=count: len(acknowledged) > count + 10, "writes to go on")
+    for worker in workers:
+        worker.result()
+    assert not unseen
+    for node in cluster.nodes:
+        node.kill()
+    newcomer = cluster.add_node()
+    for first in range(0, len(acknowledged), 1000):
+        keys = acknowledged[first : first + 1000]
+        assert wait_until(lambda keys=keys: newcomer.call("MGET", *keys)) == [b"kept"] * len(keys)
+    newcomer.stop()
+    varve("verify", "--store", STORE)
