@@ -98,7 +98,8 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       OrPlace(PastEarlyDeadline("too late", write)),
       {Code::kUnavailable, "simulated store", kReader, {kDataFailed}},
       {Code::kUnavailable, "simulated store", kWriter, {kDataFailed, kLeaderDataFailed}},
-      {Code::kUnavailable, "drives are away", kReader, {kDataFailed}},
+      // The store has hidden the object, or the root of the checkpoint that replaced it.
+      {Code::kUnavailable, "drives are away", kReader, {kDataFailed, kLogFaulty}},
       {Code::kUnavailable, "drives are away", kWriter, {kDataFailed, kLeaderDataFailed}},
       {Code::kUnavailable, "answer in time", kReader, fetch + lag, kRequestTimeout, 0s,
        fetch + List{kDataFailed}},

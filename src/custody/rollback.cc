@@ -14,6 +14,7 @@ Task<Result<bool>> IsLeftOutBySeal(Store& store, ClusterId cluster, LogPosition 
   for (int64_t number = confirmed.epoch.number + 1; number <= later.number; ++number) {
     const Result<Record> start = co_await LoadStart(store, cluster, number);
     if (start.ok()) {
+      if (start->from().epoch.number > confirmed.epoch.number) break;  // A start is missing.
       co_return start->from().epoch != confirmed.epoch || start->position.slot <= confirmed.slot;
     }
     if (!start.Is(ErrorCode::kNotFound)) co_return start.error();
