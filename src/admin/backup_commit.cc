@@ -6,6 +6,7 @@
 
 #include "compaction/jobs.h"
 #include "store/absence.h"
+#include "store/create.h"
 
 namespace varve {
 namespace {
@@ -28,14 +29,30 @@ Task<Result<Backups>> LoadIfNewest(Storage storage, CheckpointRef ref) {
   co_return newest;
 }
 
+// MinIO answers a delete of an object that it hides, and deletes nothing. But once a create has
+// succeeded, what the name held is gone, whether that was deleted or hidden.
+Task<Status> Erase(Store& store, std::string name) {
+  Status erased = kOk;
+  for (int tries = 0; tries < 2; ++tries) {
+    erased = co_await CreateExactly(store, name, Bytes::Copy("erased"), Lane::kClient, 10s);
+    std::ignore = co_await store.Delete({name});
+    if (!erased.Is(ErrorCode::kExists)) break;
+  }
+  co_return erased;
+}
+
 // If the store hides a root, only the lack of the manifests before it shows that they are out of
-// date. A sweep finds them by a listing, which may hide them too.
+// date. A sweep may have missed them.
 Task<Status> Retire(Store& store, std::vector<std::string> manifests) {
   if (AbsenceIn(store) == Absence::kProved) co_return kOk;
-  const Status deleted = co_await store.Delete(std::move(manifests));
-  if (deleted.ok()) co_return kOk;
-  co_return MakeError(deleted.error().code, "the backup is saved, but may not count: {}",
-                      deleted.error().message);
+  for (const std::string& name : manifests) {
+    const Status erased = co_await Erase(store, name);
+    if (erased.ok()) continue;
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the backup is saved, but may not count, since {} cannot be removed: {}",
+                        name, erased.error().message);
+  }
+  co_return kOk;
 }
 
 }  // namespace

@@ -147,6 +147,15 @@ def test_a_hidden_root_does_not_bring_back_the_backup_before(serve, proxy, folde
     assert (done.returncode, "UNAVAILABLE" in done.stderr) == (1, True), done.stderr
 
 
+def test_a_backup_is_not_reported_while_the_one_before_could_come_back(serve, proxy):
+    node = serve()
+    back_up_directly(proxy, node)
+    node.call("PUT", "key", "new")
+    with held(proxy, "PUT", "/roots/", "backup", "--node", node.address, "--to", BACKUPS) as done:
+        proxy.answer("POST", "delete", 200, b"<DeleteResult/>")
+    assert (done.returncode, "may not count" in done.output) == (1, True), done.output
+
+
 @pytest.mark.parametrize("part", ["/manifests/", "prefix=backups%2F$", "/tables/"])
 def test_an_overtaken_backup_does_not_blame_the_store(serve, proxy, part):
     node = serve()
