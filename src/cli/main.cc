@@ -64,7 +64,7 @@ void MaskHangUp(int how) {
 }
 
 // A node outlives SIGHUP, so that waits until the subcommand is known. This runs before the
-// libraries' constructors, which take most of the time before main.
+// libraries' constructors.
 [[gnu::used, gnu::section(".preinit_array")]] void (*hold_hang_up)() = [] {
   MaskHangUp(SIG_BLOCK);
 };

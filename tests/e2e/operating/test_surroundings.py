@@ -56,6 +56,16 @@ def test_sighup_does_not_end_a_node_that_is_starting(start_cluster, tmp_path):
     wait_until(lambda: "ignoring SIGHUP" in node.log())
 
 
+@pytest.mark.xfail(reason="none of the program's code has run yet", strict=True)
+def test_sighup_does_not_end_a_node_that_is_being_loaded(tmp_path):
+    pipe = tmp_path / "library"
+    os.mkfifo(pipe)
+    command = [*HEARING, f"LD_PRELOAD={pipe}", BINARY, "serve"]
+    with subprocess.Popen(command) as node, pipe.open("w"):
+        node.send_signal(signal.SIGHUP)
+    assert node.returncode != -signal.SIGHUP
+
+
 def test_a_node_with_no_network_yet_advertises_no_loopback(tmp_path):
     (tmp_path / "password").write_text("sesame")
     varve("init", "--store=store", cwd=tmp_path)
