@@ -131,6 +131,11 @@ std::shared_ptr<SSL_CTX> TlsContext::current() const {
   return current_->context;
 }
 
+bool TlsContext::expired() const {
+  const std::shared_ptr<SSL_CTX> context = current();
+  return X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context.get()))) < 0;
+}
+
 void TlsContext::ReplaceWith(const TlsContext& renewed) const {
   std::shared_ptr<SSL_CTX> context = renewed.current();
   const std::lock_guard lock(current_->mutex);

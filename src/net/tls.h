@@ -52,6 +52,7 @@ class TlsContext {
   // Fails unless an end with this context would accept its certificate from `host`: with kNotFound
   // if no trusted authority signed it.
   Status CheckOwnCertificate(const std::string& host) const;
+  bool expired() const;
   // New sessions of this context, and of those made from it, use the other's certificates and key.
   void ReplaceWith(const TlsContext& renewed) const;
 
