@@ -194,7 +194,7 @@ void CheckDates(History& history, const Truth& truth) {
       history.Violate("the date at {} ns gave {}, which is too new by {} us", when.count(), *ts,
                       (*truth.LastMomentAtOrBefore(*ts) - when) / 1us);
     }
-    if (ts && *ts < truth.LowerBound(when - kClockTolerance - slack)) {
+    if (ts && *ts < truth.LowerBound(when - (clocks_right ? 0s : kClockTolerance + slack))) {
       history.Violate("the date at {} ns gave {}, which is too old", when.count(), *ts);
     }
   }

@@ -160,8 +160,7 @@ void Stage::InspectTimeline(const View& view) {
   if (view.dated_ts > std::exchange(dated_ts_, std::max(dated_ts_, view.dated_ts))) {
     for (Duration ago = 500ms; ago < 1min; ago = ago * 5 / 4) {
       const Duration when = std::chrono::floor<Duration>(world().now()) - ago;
-      const Result<Timestamp> ts =
-          view.state->timeline.AtDate(World::kGenesis + when, view.dated_ts);
+      const Result<Timestamp> ts = view.AtDate(World::kGenesis + when);
       if (ts.ok() && (*ts > view.dated_ts || *ts < view.horizon())) continue;
       history.dates.push_back({when, ts.ok() ? std::optional(*ts) : std::nullopt});
     }

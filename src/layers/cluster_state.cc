@@ -11,6 +11,11 @@
 namespace varve {
 namespace {
 
+bool AreInOrder(const auto& spans) {
+  const auto overlap = [](const auto& a, const auto& b) { return a.until >= b.from; };
+  return std::ranges::adjacent_find(spans, overlap) == spans.end();
+}
+
 bool IsSound(const Timeline& timeline) {
   const auto sound_lead = [](Lead lead) {
     return lead.least <= lead.most && IsSound(ClusterTime{{lead.least.count()}, lead.most});
@@ -20,11 +25,28 @@ bool IsSound(const Timeline& timeline) {
            sound_lead(span.date) && sound_lead(span.store) && sound_lead(span.steady) &&
            span.leap >= 0s && span.leap <= kMaxLag;
   };
-  const auto overlap = [](const auto& a, const auto& b) { return a.until >= b.from; };
   const std::vector<Timeline::Span>& spans = timeline.spans;
   return IsSound(timeline.stepped) && !spans.empty() && spans.size() <= Timeline::kMostSpans &&
-         std::ranges::all_of(spans, sound) &&
-         std::ranges::adjacent_find(spans, overlap) == spans.end();
+         std::ranges::all_of(spans, sound) && AreInOrder(spans);
+}
+
+bool IsSound(const std::vector<Calendar::Line>& lines) {
+  const auto sound = [](const Calendar::Line& line) {
+    return IsSound(ClusterTime{line.from, line.lead}) &&
+           IsSound(ClusterTime{line.anchor, line.doubt}) &&
+           IsSound(ClusterTime{line.until, line.held}) && line.from <= line.until &&
+           line.gain_ppm >= -100'000 && line.gain_ppm <= 100'000;
+  };
+  return lines.size() <= Calendar::kMostLines && std::ranges::all_of(lines, sound) &&
+         AreInOrder(lines);
+}
+
+bool IsSound(const std::vector<TimeSpan>& standstills) {
+  const auto sound = [](TimeSpan span) {
+    return IsSound(span.from) && IsSound(span.until) && span.from <= span.until;
+  };
+  return standstills.size() <= kMostStandstills && std::ranges::all_of(standstills, sound) &&
+         AreInOrder(standstills);
 }
 
 }  // namespace
@@ -70,8 +92,10 @@ bool IsSound(const ClusterState& state) {
   return std::ranges::all_of(kSettingSpecs, in_range) && state.settings.deputies <= kMostDeputies &&
          IsSound(state.horizon) && IsSound(state.token_horizon) &&
          IsSound(state.closed_blob_ticket) && IsSound(state.timeline) &&
-         IsSound(state.restored_on) && state.reigns.size() <= kReignsRemembered &&
-         state.pins.size() <= kMaxPins && std::ranges::all_of(state.pins, sound);
+         IsSound(state.calendar.lines) && IsSound(state.calendar.unchecked) &&
+         IsSound(state.standstills) && IsSound(state.restored_on) &&
+         state.reigns.size() <= kReignsRemembered && state.pins.size() <= kMaxPins &&
+         std::ranges::all_of(state.pins, sound);
 }
 
 bool HasTimeLeft(ClusterTime time) {

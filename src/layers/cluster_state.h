@@ -11,6 +11,7 @@
 #include "base/optional_fields.h"
 #include "base/result.h"
 #include "base/types.h"
+#include "layers/calendar.h"
 #include "layers/timeline.h"
 
 namespace varve {
@@ -75,6 +76,7 @@ struct Reign {
 };
 
 inline constexpr size_t kReignsRemembered = 32;
+inline constexpr size_t kMostStandstills = 32;
 
 struct ClusterState {
   // Only a node that reads this format may use the store. It rises when the operator says so.
@@ -97,6 +99,9 @@ struct ClusterState {
   // A restored cluster's clock starts no earlier than this: the date of its restore (G3).
   Timestamp restored_on;
   OptionalFields optional_fields;
+  Calendar calendar;
+  // When no leader wrote the log, on the steady clock and oldest first. The retention skips them.
+  std::vector<TimeSpan> standstills;
 };
 
 // Whether a value from the store or from a peer is one that a node could have written. Sums and

@@ -66,12 +66,15 @@ void Reconcile(Spans& spans, const Span& next) {
 // Clocks that have all gone back were all fast, and nothing shows since when.
 void DoubtIfSetBack(Spans& spans, const Span& next) {
   const auto belied = [&](const Span& span) {
-    return next.date.most + Gained(span, next) < span.date.least - kClockTolerance;
+    const Duration gained = Gained(span, next);
+    const Duration drift = std::max(next.until - span.until - gained, {}) / kDriftDivisor;
+    return next.date.most + gained + drift < span.date.least - kClockTolerance;
   };
   if (std::ranges::none_of(spans, belied)) return;
   for (Span& span : spans) span.date.least = std::min(span.date.least, kUnknownLead.least);
 }
 
+// The newest quarter is spared, since older spans may be kept only for tokens.
 void JoinCheapest(Spans& spans) {
   const auto cost = [&](size_t first) {
     const auto blur = [](const Span& span) {
@@ -84,7 +87,7 @@ void JoinCheapest(Spans& spans) {
     }
     return sum;
   };
-  const size_t i = std::ranges::min(std::views::iota(size_t{0}, spans.size() - 2), {}, cost);
+  const size_t i = std::ranges::min(std::views::iota(size_t{0}, spans.size() * 3 / 4), {}, cost);
   spans[i + 1] = Joined(spans[i], spans[i + 1]);
   spans.erase(spans.begin() + static_cast<ptrdiff_t>(i));
 }
@@ -128,6 +131,13 @@ bool Timeline::Add(Span span) {
   }
   if (spans.size() > kMostSpans) JoinCheapest(spans);
   return spans != before;
+}
+
+Timestamp Timeline::belied_ts() const {
+  const auto belied = std::ranges::find_if(spans.rbegin(), spans.rend(), [](const Span& span) {
+    return span.date.least <= kUnknownLead.least;
+  });
+  return belied == spans.rend() ? Timestamp{} : belied->until;
 }
 
 Result<Timestamp> Timeline::AtDate(Timestamp date, Timestamp dated_ts) const {
@@ -178,15 +188,12 @@ Timestamp Timeline::Outlived(Duration time, ClusterTime now) const {
   return Newest(spans, [&](const Span& span) { return now.steady() - time - span.steady.most; }).ts;
 }
 
-void Timeline::Forget(Timestamp horizon) {
-  const auto later = std::ranges::upper_bound(spans, horizon, {}, &Span::from);
-  if (later != spans.begin()) spans.erase(spans.begin(), later - 1);
-}
+void Timeline::Forget(Timestamp horizon) { ForgetBelow(spans, horizon); }
 
 Error Undated() {
   return {ErrorCode::kInvalid,
-          "the clocks of the nodes and the store do not show to within 1 s what had been written "
-          "at that date. Give a timestamp"};
+          "the clocks of the nodes and the store do not show what had been written at that "
+          "date. Give a timestamp"};
 }
 
 }  // namespace varve

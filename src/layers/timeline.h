@@ -12,6 +12,8 @@ namespace varve {
 
 // Machines' clocks are compared no more finely than this.
 inline constexpr Duration kClockGrain = 10ms;
+// Two nodes' monotonic clocks may differ in rate by up to one part in this many (F2).
+inline constexpr int kDriftDivisor = 20;
 // The cluster's clock is slewed by at most one part in this many.
 inline constexpr int kSlewDivisor = 200;
 
@@ -67,6 +69,8 @@ struct Timeline {
   // Takes evidence for timestamps after all earlier ones. False if only `dated_ts` has changed.
   bool Add(Span span);
   Timestamp dated_ts() const { return spans.back().until; }
+  // Every clock has been set back since this, so none of its readings until then can be trusted.
+  Timestamp belied_ts() const;
 
   // The newest timestamp with no commit from after `date`. Fails with kInvalid if it may lack one
   // from over kClockTolerance before. A result above `dated_ts` is an estimate, to wait for.
@@ -89,6 +93,16 @@ struct Timeline {
   // The clock has only been slewed since it said this.
   ClusterTime stepped;
 };
+
+// Drops the spans or lines before the one that `horizon` lies in.
+template <typename Piece>
+void ForgetBelow(std::vector<Piece>& pieces, Timestamp horizon) {
+  const auto later = std::ranges::upper_bound(pieces, horizon, {}, &Piece::from);
+  if (later != pieces.begin()) pieces.erase(pieces.begin(), later - 1);
+}
+
+// A store that lists such a date has probably cut its fraction off.
+inline bool IsWholeSecond(Timestamp date) { return date.value % (1s / 1us) == 0; }
 
 // Short enough to need no allocation: most LATEST reads meet it once.
 inline Error NotYet() { return {ErrorCode::kNotYet, "not yet"}; }

@@ -23,9 +23,13 @@ struct UndatedBatch {
   ClusterTime closed;
   bool has_commits = true;
   Instant read_at;
-  // Its last record, and the store's date for that, once a leader has asked.
+  // Its last record.
   Epoch epoch;
   Slot slot;
+  // Its leader's own dates for it, or for all that a checkpoint holds.
+  std::optional<Stamping> stamping;
+  std::vector<Calendar::Line> lines;
+  // The store's date for that record, once a leader has asked.
   std::optional<Timestamp> landed;
 };
 using UndatedBatches = std::deque<UndatedBatch>;
@@ -76,6 +80,10 @@ struct View {
 
   Timestamp horizon() const { return state->horizon; }
   Timestamp applied_ts() const { return applied.ts; }
+  // The timestamp that a date reads. One above `dated_ts` is an estimate, to wait for.
+  Result<Timestamp> AtDate(Timestamp date) const {
+    return state->calendar.AtDate(date, state->timeline, horizon(), dated_ts);
+  }
   size_t ingest_bytes() const;
   Duration Lag(Instant now) const { return Elapsed(freshness.fresh_at, now); }
   // How long ago a leader last vouched for it. Never less than the lag.

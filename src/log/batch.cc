@@ -23,6 +23,11 @@ bool CanFollow(const Batch& batch, Timestamp closed_before) {
       if (mutation.key.empty() || mutation.key.size() > kMaxKeyBytes) return false;
     }
   }
+  if (const auto& own = batch.stamping;
+      own && !(IsSound(ClusterTime{own->first, own->lead}) && own->first <= own->last &&
+               own->last <= batch.closed.ts)) {
+    return false;
+  }
   return last < batch.closed.ts && IsSound(batch.closed) && IsSound(batch.dated_ts) &&
          batch.dated_ts <= batch.closed.ts &&
          (!batch.state ||

@@ -53,6 +53,8 @@ struct Batch {
   // The timeline's last span holds up to here (F9).
   Timestamp dated_ts;
   OptionalFields optional_fields;
+  // For a successor to date it by. None while other clocks dispute the leader's.
+  std::optional<Stamping> stamping;
 };
 
 // Whether a leader could have written this batch next after one that closed `closed_before`.

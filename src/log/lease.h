@@ -4,12 +4,10 @@
 #include <deque>
 
 #include "base/hooks.h"
+#include "layers/timeline.h"
 #include "log/record.h"
 
 namespace varve {
-
-// Two nodes' monotonic clocks may differ in rate by up to one part in this many (F2).
-inline constexpr int kDriftDivisor = 20;
 
 // The lease that the writer of the log may hold, as a reader of its records knows it (F2). A lease
 // runs from an earlier record than the one that states it, so a record that the store delays adds

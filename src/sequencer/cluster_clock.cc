@@ -16,8 +16,13 @@ namespace {
 
 // A node that has not heard the leader's time for this long is no witness of new timestamps.
 constexpr Duration kLatelyHeard = 1s;
-constexpr Duration kListingPatience = 2s;
+// No date is settled meanwhile, but without the listing some would be refused for good.
+constexpr Duration kListingPatience = 1min;
+// A leader that closes no batch for this long is paused, or its store is stalled.
+constexpr Duration kLongestSilence = 1s;
 constexpr Duration kWarningInterval = 1min;
+
+Duration Resolution(const Store& store) { return store.has_exact_date() ? kClockGrain : 1s; }
 
 // More than half of the clocks lead by at least the one bound, and by at most the other.
 Lead Median(std::vector<Lead> leads) {
@@ -62,11 +67,14 @@ ClusterClock::ClusterClock(Store& store, const View& view)
       origin_at_(view.applied_by),
       followed_at_(Now()),
       last_(view.applied_ts()),
-      dater_(Read(), followed_at_, store.has_exact_date() ? kClockGrain : 1s),
-      span_from_(Next()) {
+      stamped_(last_),
+      dater_(Read(), followed_at_, Resolution(store)),
+      readings_(view.dated_ts, WallReading::Take()),
+      span_from_(Next()),
+      ran_until_(view.applied.steady()) {
   // An empty span, which is logged at once. So the time with no leader is known to hold no commits,
   // however soon this one dies.
-  OnConfirmed(view.applied);
+  OnConfirmed(view.applied, /*last=*/false);
   began_behind_ = Executor::Current().WallTime() - Read().ts;
   HearNodes({{{began_behind_, began_behind_}, Timestamp::Max()}});
   Step({}, {});
@@ -90,22 +98,25 @@ Task<> ClusterClock::Inherit(UndatedBatches batches) {
   const std::string after = RecordName({batches.front().epoch, batches.front().slot});
   const Instant deadline = Now() + kListingPatience;
   std::map<std::string, std::optional<Timestamp>> dates;
+  Duration resolution = 1s;
   for (Backoff backoff(20ms, 200ms); Now() < deadline; co_await backoff.Wait()) {
     const Result<std::vector<ObjectInfo>> listed =
         co_await store_
             .List(std::string(kLogPrefix), after.substr(0, after.size() - 1), Lane::kClient)
             .OrAt(deadline, TimedOut());
     if (!listed.ok()) continue;
-    for (const ObjectInfo& object : *listed) dates[object.name] = object.modified;
+    for (const ObjectInfo& object : *listed) {
+      dates[object.name] = object.modified;
+      if (object.modified && !IsWholeSecond(*object.modified)) resolution = 0s;
+    }
     break;
   }
   for (UndatedBatch& batch : batches) batch.landed = dates[RecordName({batch.epoch, batch.slot})];
+  readings_.Inherit(batches, resolution);
   dater_.Inherit(std::move(batches));
 }
 
-ClusterTime ClusterClock::Read() const {
-  return {std::max(origin_.ts + Elapsed(origin_at_, Now()), last_), origin_.gained};
-}
+ClusterTime ClusterClock::Read() const { return {std::max(At(Now()), last_), origin_.gained}; }
 
 ClusterTime ClusterClock::Next() {
   last_ = std::max(Read().ts, last_ + 1us);
@@ -131,7 +142,12 @@ void ClusterClock::Follow(const std::vector<NodeClock>& nodes, Timestamp as_of, 
     REACHED("clock.majority_step");
     Step(most.least, /*leap=*/most.least - std::clamp(began_behind_, {}, most.least));
   } else {
-    Adjust(std::clamp(std::clamp({}, most.least, most.most), -most_slew, most_slew));
+    // Of the times that most clocks allow, this node's is the one that is known to a microsecond.
+    const WallReading wall = WallReading::Take();
+    const Duration own = wall.date - At(wall.at);
+    const Duration wanted = std::chrono::abs(own) <= kClockGrain ? own : 0s;
+    const Duration least = most.least - std::max(At(wall.at) - as_of, {});
+    Adjust(std::clamp(std::clamp(wanted, least, most.most), -most_slew, most_slew));
   }
   if (may_step) began_behind_ = {};
 }
@@ -157,13 +173,37 @@ void ClusterClock::HearNodes(const std::vector<NodeClock>& nodes) {
   if (leads.size() == 1) {
     lead = {std::max(lead.least, std::min(store.least, {})),
             std::max(lead.most, std::min(store.most, {}))};
+  } else {
+    const Duration own = nodes.front().lead.most;
+    readings_.HearNodes(lead + Lead{-own, -own}, now - after, WallReading::Take());
   }
   dater_.HearNodes(lead + Lead{origin_.gained, origin_.gained}, after);
 }
 
-void ClusterClock::OnConfirmed(ClusterTime closed) {
+std::optional<Stamping> ClusterClock::Stamp(const std::vector<Verdict>& verdicts) {
+  const WallReading wall = WallReading::Take();
+  last_ = std::max(At(wall.at), last_ + 1us);
+  ran_until_ = last_ - origin_.gained;
+  const auto commit = std::ranges::find_if(
+      verdicts, [this](const Verdict& verdict) { return verdict.receipt.ts > stamped_; });
+  stamped_ = last_;
+  return readings_.Close(commit == verdicts.end() ? last_ : commit->receipt.ts, last_, wall);
+}
+
+void ClusterClock::OnConfirmed(ClusterTime closed, bool last) {
   const Timestamp date = DateOf(store_);  // First, so that a pause here only widens the reading.
   dater_.HearStore(date, closed, Read());
+  const WallReading wall = WallReading::Take();
+  readings_.HearStore(date, Resolution(store_), wall);
+  if (last) readings_.Confirm(wall);
+}
+
+std::optional<TimeSpan> ClusterClock::TakeStandstill() {
+  const Timestamp now = Read().steady();
+  const Timestamp from = ran_until_ + (std::exchange(has_run_, true) ? kLongestSilence : 0s);
+  if (now <= from) return std::nullopt;
+  ran_until_ = now;
+  return TimeSpan{from, now};
 }
 
 void ClusterClock::OnFrozen() {
@@ -172,10 +212,16 @@ void ClusterClock::OnFrozen() {
   frozen_ts_ = span_from_.ts;
 }
 
-bool ClusterClock::Settle(bool last, Timeline& timeline) {
+bool ClusterClock::Settle(bool last, ClusterState& state) {
+  Timeline& timeline = state.timeline;
   const bool stepped = std::exchange(timeline.stepped, stepped_).ts != stepped_.ts;
   if (stepped) REACHED("clock.stepped");
-  if (!listing_.empty() || !dater_.Settle(Read(), !last, timeline)) return stepped;
+  if (!listing_.empty()) return stepped;
+  const bool bounds_moved = dater_.Settle(Read(), !last, timeline);
+  const bool lines_moved = readings_.Settle(timeline.dated_ts(), state.calendar);
+  if (!bounds_moved) return stepped || lines_moved;
+  const Timestamp belied_ts = timeline.belied_ts();
+  for (Calendar::Line& line : state.calendar.lines) line.disputed |= line.from <= belied_ts;
   const Timeline::Span& span = timeline.spans.back();
   if ((span.date.least < -kClockTolerance || span.date.most > kClockTolerance) &&
       span.from >= origin_.ts && Now() >= warned_at_ + kWarningInterval) {

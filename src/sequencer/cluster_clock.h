@@ -3,8 +3,10 @@
 #include <vector>
 
 #include "layers/view.h"
+#include "log/batch.h"
 #include "sequencer/census.h"
 #include "sequencer/dater.h"
+#include "sequencer/wall_readings.h"
 #include "store/store.h"
 
 namespace varve {
@@ -24,19 +26,26 @@ class ClusterClock {
   // Moves toward the time that most of these wall clocks agree on, by a step if they are far ahead
   // and `may_step`. Their leads are over `as_of`, which was read before them.
   void Follow(const std::vector<NodeClock>& nodes, Timestamp as_of, bool may_step);
-  // The store has confirmed a record of the batch that was closed at `closed`.
-  void OnConfirmed(ClusterTime closed);
+  // Reads the wall clock for a batch with these verdicts, which is about to be closed.
+  std::optional<Stamping> Stamp(const std::vector<Verdict>& verdicts);
+  // The store has confirmed a record, perhaps the `last`, of the batch that was closed at `closed`.
+  void OnConfirmed(ClusterTime closed, bool last);
+  // The steady time since the last batch or call, if no leader has been writing the log in it.
+  std::optional<TimeSpan> TakeStandstill();
   // The machine is known to have been frozen for long.
   void OnFrozen();
 
   // Adds the evidence that is complete, or all that there is in the epoch's `last` batch. True if
   // that is a new state.
-  bool Settle(bool last, Timeline& timeline);
+  bool Settle(bool last, ClusterState& state);
+  // For a cut: the batches that are not settled yet.
+  std::vector<Calendar::Line> Unchecked() const { return readings_.Unchecked(); }
   // Whether a log that is dated to `dated_ts` shows every freeze that is known.
   bool HasLoggedFreezes(Timestamp dated_ts) const { return dated_ts >= frozen_ts_; }
 
  private:
   Task<> Inherit(UndatedBatches batches);
+  Timestamp At(Instant moment) const { return origin_.ts + Elapsed(origin_at_, moment); }
   Lead StoreLead() const;
   void HearNodes(const std::vector<NodeClock>& nodes);
   // Ends a span of the timeline, moves the clock, and begins the next.
@@ -48,12 +57,17 @@ class ClusterClock {
   Instant origin_at_;
   Instant followed_at_;
   Timestamp last_;
+  Timestamp stamped_;  // The last batch.
   Dater dater_;
+  WallReadings readings_;
   ClusterTime span_from_;
   ClusterTime stepped_;
   // How far it began behind this node's wall clock. To make that up at once is no leap.
   Duration began_behind_{};
   Timestamp frozen_ts_;
+  // The steady time of the last batch or standstill, and whether this leader's.
+  Timestamp ran_until_;
+  bool has_run_ = false;
   Instant warned_at_ = kLongAgo;
   TaskScope listing_;
 };

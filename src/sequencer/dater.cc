@@ -124,7 +124,7 @@ std::deque<Timeline::Span> Dater::Inherited(const Timeline::Span& last, Each<Lea
   Duration missed = kUnknownLead.least;  // By the steady clock, between the batch and this leader.
   Lead landed{kUnknownLead.most, kUnknownLead.most};  // The store's lead then.
   for (size_t i = inherited_.size(); i-- > 0 && inherited_[i].closed.ts > last.until;) {
-    const auto& [closed, has_commits, read_at, epoch, slot, made] = inherited_[i];
+    const auto& [closed, has_commits, read_at, epoch, slot, stamping, lines, made] = inherited_[i];
     const ClusterTime opened =
         i > 0 ? inherited_[i - 1].closed
               : ClusterTime{last.until, std::min(-last.steady.most, closed.gained)};
@@ -132,7 +132,7 @@ std::deque<Timeline::Span> Dater::Inherited(const Timeline::Span& last, Each<Lea
     missed = std::max(missed, since - since / kGainDivisor - (began_.steady() - closed.steady()));
     if (made) {
       const Duration lead = *made - closed.steady();
-      const Duration cut_off = made->value % (1s / 1us) == 0 ? 1s : kClockGrain;
+      const Duration cut_off = IsWholeSecond(*made) ? 1s : kClockGrain;
       landed = {std::min(landed.least, lead), std::min(landed.most, lead + cut_off)};
     }
     if (!made || i == 0 || !is_original) landed.least = kUnknownLead.least;

@@ -1,6 +1,7 @@
 #include "sequencer/retention.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/hooks.h"
 #include "base/limits.h"
@@ -11,6 +12,14 @@ namespace {
 
 void DropExpired(ClusterTime now, ClusterState& state) {
   std::erase_if(state.pins, [&](const Pin& pin) { return pin.steady_expiry <= now.steady(); });
+}
+
+// How far back the steady clock must go to cover `time` in which leaders wrote the log.
+Duration WithStandstills(Duration time, ClusterTime now, const ClusterState& state) {
+  for (const TimeSpan standstill : state.standstills | std::views::reverse) {
+    if (now.steady() - time < standstill.until) time += standstill.until - standstill.from;
+  }
+  return time;
 }
 
 }  // namespace
@@ -64,17 +73,43 @@ void BeginReign(Reign reign, Timestamp now, ClusterState& state) {
   if (lost.until >= reign.after_ts) lost.until = now;
 }
 
+bool Discount(std::optional<TimeSpan> standstill, ClusterState& state) {
+  if (!standstill) return false;
+  for (Pin& pin : state.pins) {
+    if (pin.steady_expiry <= standstill->from) continue;
+    pin.steady_expiry = pin.steady_expiry + (standstill->until - standstill->from);
+  }
+  std::vector<TimeSpan>& all = state.standstills;
+  if (!all.empty() && all.back().until >= standstill->from) {
+    all.back().until = std::max(all.back().until, standstill->until);
+    return true;
+  }
+  if (all.size() == kMostStandstills) {
+    // The oldest moves up to the next, which can only keep history for longer.
+    all[1].from = all[1].from - (all[0].until - all[0].from);
+    all.erase(all.begin());
+  }
+  all.push_back(*standstill);
+  return true;
+}
+
 void AdvanceHorizons(ClusterTime now, ClusterState& state) {
   DropExpired(now, state);
-  Timestamp horizon = state.timeline.Outlived(state.settings.retention, now);
+  const Duration kept = WithStandstills(state.settings.retention, now, state);
+  const Duration tokens_kept = WithStandstills(kTokenLifetime, now, state);
+  std::erase_if(state.standstills, [&](TimeSpan old) {
+    return old.until <= now.steady() - std::max(kept, tokens_kept);
+  });
+  Timestamp horizon = state.calendar.InEffectAt(state.timeline.Outlived(kept, now));
   for (const Pin& pin : state.pins) {
     if (!PLANTED_BUG("pin_ignored")) horizon = std::min(horizon, pin.ts);
   }
   horizon = std::max(state.horizon, horizon);  // An upgrade can leave it in the lost span.
   if (state.lost_history.Contains(horizon)) horizon = std::min(state.lost_history.until, now.ts);
   state.horizon = std::max(state.horizon, horizon);
-  state.token_horizon = std::max(state.token_horizon, state.timeline.Outlived(kTokenLifetime, now));
+  state.token_horizon = std::max(state.token_horizon, state.timeline.Outlived(tokens_kept, now));
   state.timeline.Forget(std::min(state.horizon, state.token_horizon));
+  state.calendar.Forget(state.horizon);
 }
 
 }  // namespace varve

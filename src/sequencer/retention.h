@@ -15,6 +15,9 @@ Status Apply(const RemovePin& command, ClusterTime now, ClusterState& state);
 // Notes a new leader. A restored cluster's first one ends the history that it lacks.
 void BeginReign(Reign reign, Timestamp now, ClusterState& state);
 
+// Keeps this steady time from counting against any pin or history. True if there is any.
+bool Discount(std::optional<TimeSpan> standstill, ClusterState& state);
+
 // Drops expired pins, and moves the horizons as far as retention and pins allow.
 void AdvanceHorizons(ClusterTime now, ClusterState& state);
 

@@ -188,6 +188,7 @@ Result<Receipt> Sequencer::Administer(const Command& command) {
   }
 
   state_changed_ = true;
+  Discount(clock_.TakeStandstill(), state_);
   if (const auto* add = std::get_if<AddPin>(&command)) {
     RETURN_IF_ERROR(Apply(*add, now, state_));
     receipt.number = state_.pins.back().id;
@@ -303,6 +304,8 @@ Duration Sequencer::horizon_interval() const {
 void Sequencer::Seal() {
   sealed_at_ = Now();
   record_wanted_ = false;
+  state_changed_ |= Discount(clock_.TakeStandstill(), state_);
+  open_.stamping = clock_.Stamp(open_.verdicts);
   FollowWallClocks();
   open_.closed = clock_.Next();
   open_.dated_ts = state_.timeline.dated_ts();
@@ -315,6 +318,7 @@ void Sequencer::Seal() {
   }
   MarkCut(*views_.Load());
   if (std::exchange(state_changed_, false)) open_.state = state_;
+  if (open_.cut) open_.state->calendar.unchecked = clock_.Unchecked();
 
   const Bytes encoded = Encode(open_);
   in_flight_.push_back({std::exchange(open_, {}), closed_at, window_.OnSent(open_bytes_)});
@@ -339,7 +343,7 @@ void Sequencer::FollowWallClocks() {
     nodes_ = std::ssize(clocks);
     clock_.Follow(clocks, now, census_.settled());
   }
-  state_changed_ |= clock_.Settle(successor_.has_value(), state_.timeline);
+  state_changed_ |= clock_.Settle(successor_.has_value(), state_);
 }
 
 void Sequencer::MarkCut(const View& view) {
@@ -386,7 +390,7 @@ void Sequencer::OnStored(const Confirmation& stored) {
 void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   const auto& [batch, closed_at, flight] = in_flight_.front();
   const auto& part = std::get<BatchPart>(confirmation.record.body);
-  clock_.OnConfirmed(batch.closed);
+  clock_.OnConfirmed(batch.closed, part.last);
   HearStore();
   handlers_.on_confirmed(confirmation, batch.closed, closed_at);
   in_flight_bytes_ -= part.bytes.size();

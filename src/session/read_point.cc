@@ -114,7 +114,7 @@ Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instan
   }
   const bool is_date = request.when.is_date;
   if (is_date) {
-    ASSIGN_OR_RETURN(ts, view.state->timeline.AtDate(ts, view.dated_ts));
+    ASSIGN_OR_RETURN(ts, view.AtDate(ts));
   }
   if (ts <= (is_date ? view.dated_ts : view.applied_ts())) return ts;
   // A View that is older than the request, or has no batch by its leader, may lack a step of the

@@ -171,8 +171,8 @@ Status Replica::Apply(const Record& record, Instant read_at) {
     view_.applied_by = read_at;
     view_.last_batch = {record.position.epoch, record.position.slot};
     UndatedBatches& undated = *view_.undated;
-    undated.push_back(
-        {batch->closed, !batch->verdicts.empty(), read_at, record.position.epoch, applied_slot_});
+    undated.push_back({batch->closed, !batch->verdicts.empty(), read_at, record.position.epoch,
+                       applied_slot_, batch->stamping});
     while (!undated.empty() && undated.front().closed.ts <= batch->dated_ts) undated.pop_front();
     Publish();
     handlers_.on_verdicts(batch->verdicts);
@@ -342,7 +342,8 @@ void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
   view_.applied = cut.time;
   view_.applied_by = Now();
   view_.last_batch = {cut.leadership.epoch, cut.slot};
-  *view_.undated = {{cut.time, true, view_.applied_by, cut.leadership.epoch, cut.slot}};
+  *view_.undated = {{cut.time, true, view_.applied_by, cut.leadership.epoch, cut.slot, std::nullopt,
+                     cut.state.calendar.unchecked}};
   view_.dated_ts = cut.state.timeline.dated_ts();
   if (first || !PLANTED_BUG("jump_keeps_old_horizon")) {
     view_.state = std::make_shared<const ClusterState>(cut.state);

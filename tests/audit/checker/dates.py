@@ -17,7 +17,7 @@ SETTLING = 2
 class Dates:
     def __init__(self, timeline: Timeline) -> None:
         (wall,) = timeline.events("wall")
-        self._offset = float(wall.time - wall.at)
+        self._offset = float(wall.offset)
         self._timeline = timeline
         exits = timeline.events("exit")
         # From the start to the end of each process whose clock was wrong.
@@ -47,12 +47,23 @@ class Dates:
             self.in_doubt(t) or self.disputed(t) for t in times
         )
 
+    def _any_wrong(self, since: float, until: float) -> bool:
+        return any(start <= until and since <= end for start, end in self._wrong)
+
+    def all_right(self, time: float) -> bool:
+        """Whether every clock was right from just before that time until a leader had dated it."""
+        until = time + SETTLING
+        for stop in self._timeline.in_force(["stopped"], time, until):
+            until = max(until, stop.at + SETTLING)
+        return not self._any_wrong(time - SETTLING, until)
+
     def disputed(self, time: float) -> bool:
         """Whether a wrong clock ran at about that time, while some right ones went unheard."""
         since, until = time - AFTERMATH, time + TOLERANCE
-        wrong = any(start <= until and since <= end for start, end in self._wrong)
         unheard = ("stopped", "pause", "cut", "outage")
-        return wrong and bool(self._timeline.in_force(unheard, since, until))
+        return self._any_wrong(since, until) and bool(
+            self._timeline.in_force(unheard, since, until)
+        )
 
     def sure(self, ts: int, asked_at: float) -> bool:
         """Whether the cluster had no cause to refuse that date."""

@@ -135,7 +135,8 @@ def record(folder: Path, journal: Journal) -> None:
         process.start()
     spawn(journal, partial(stalls.watch_interpreter, journal))
 
-    journal.event("wall", time=time.time())
+    # A pause between the two readings could only lower it.
+    journal.event("wall", offset=max(time.time() - time.monotonic() for _ in range(100)))
     cluster.init()
     for node in cluster.nodes.values():
         node.start()

@@ -141,7 +141,7 @@ TEST_F(Ages, DatesBetweenTwoStepsStayReadable) {
   cluster_.Cycle();
   RestartAll(cluster_);
   EXPECT_EQ(cluster_.follower().Get("k", between), "between");
-  EXPECT_EQ(cluster_.follower().Get("k", skipped), "ERR");
+  EXPECT_EQ(cluster_.follower().Get("k", skipped), "between");
 }
 
 // Only its last record tells that the time for which every node was down is unknown.

@@ -18,11 +18,11 @@ class MadeUpTime : public testing::Test {
     cluster_.RunFor(600ms);
     leader.Thaw();
     const Timestamp old = leader.Put("k", "old");
-    replaced_at_ = cluster_.world().now();
     leader.Put("k", "new");
     leader.Kill();
     cluster_.Heal();
     cluster_.Put("other", "v");
+    replaced_at_ = cluster_.world().now();  // The failover does not count.
     leader.Restart();
     return old;
   }

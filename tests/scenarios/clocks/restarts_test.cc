@@ -99,8 +99,9 @@ TEST_P(Restarts, NeitherStopTheHorizonNorHurryIt) {
   for (size_t i = 0; i < 100; ++i) {
     written.push_back(node.Put("k", "v"));
     cluster_.RunFor(2s);
-    if (i >= 1) ASSERT_LE(node.view()->horizon(), written[i - 1]);
-    if (i >= 3) ASSERT_GT(node.view()->horizon(), written[i - 3]);
+    if (i >= 2) ASSERT_LE(node.view()->horizon(), written[i - 2]);
+    // Leaders have run for 8.2 s since then, and the horizon moves once a second.
+    if (i >= 4) ASSERT_GT(node.view()->horizon(), written[i - 4] + 1800ms);
     node.Kill();
     cluster_.RunFor(1min);
     node.Restart();

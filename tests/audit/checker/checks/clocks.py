@@ -30,7 +30,8 @@ def dates_are_right(e: Evidence, v: Verdict) -> None:
         if read.dated and read.asked and read.request.received < e.dates.outvoted:
             time = e.dates.time(read.asked)
             if read.ts is not None:
-                misses = read.ts < e.order.acknowledged.before(time - TOLERANCE)
+                margin = 0 if e.dates.all_right(time) else TOLERANCE
+                misses = read.ts < e.order.acknowledged.before(time - margin)
                 slack = GRAIN if e.dates.sure(read.asked, read.request.received) else TOLERANCE
                 foresees = e.order.birth(read.ts) > time + slack
                 v.expect(not misses and not foresees, time, read, tested=e.dates.in_doubt(time))

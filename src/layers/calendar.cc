@@ -1,0 +1,165 @@
+#include "layers/calendar.h"
+
+#include <cmath>
+
+#include <spdlog/spdlog.h>
+
+namespace varve {
+namespace {
+
+using Line = Calendar::Line;
+
+// While the clock drifts or is slewed, a line may pass this far below a batch's bounds. Otherwise
+// every slew would need a new one.
+constexpr Duration kSlack = kClockGrain / 2;
+// Readings of two clocks that keep time differ by less than this.
+constexpr Duration kJitter = 20us;
+// Drift and a slew together stay below this.
+constexpr double kSteepest = 0.06;
+// Flat lines need no slack, so they are used until there are this many.
+constexpr size_t kFewLines = 32;
+constexpr double kMillion = 1e6;
+// A line that will do is kept this long, even once dates could read their own timestamps again.
+constexpr Duration kShortestDetour = 10s;
+
+Duration Times(Duration time, double factor) {
+  return Duration(std::llround(static_cast<double>(time.count()) * factor));
+}
+
+Timestamp TimestampOn(const Line& line, Timestamp date) {
+  const auto gain = static_cast<double>(line.gain_ppm);
+  return date - line.lead - Times(date - line.lead - line.anchor, gain / (kMillion + gain));
+}
+
+Duration LowestOnASlope(const BatchDates& batch) {
+  return std::clamp(batch.acknowledged_after - kSlack, batch.sent_by - kSlack, batch.sent_by);
+}
+
+bool Admits(const BatchDates& batch, const Line& line) {
+  const Duration lead = line.DateOf(batch.last) - batch.last;
+  Duration lowest = line.gain_ppm == 0 ? batch.sent_by : LowestOnASlope(batch);
+  if (lead == 0s || batch.first == batch.last) lowest = batch.sent_by - kSlack;
+  return lead >= std::max(lowest, batch.acknowledged_after - kLongestUnderWay) &&
+         lead <= batch.acknowledged_after;
+}
+
+bool IsSure(const Line& line) { return !line.disputed && line.doubt == 0s; }
+
+// It is placed to suit later batches too.
+Line LineThrough(const BatchDates& batch) {
+  Line line{.from = batch.first, .anchor = batch.last, .until = batch.last};
+  const Duration under_way = batch.acknowledged_after - batch.sent_by;
+  if (batch.disputed) {
+    line.disputed = true;
+  } else if (under_way < -kSlack) {
+    line.lead = batch.sent_by - kSlack;
+    line.doubt = line.lead - batch.acknowledged_after;
+  } else if (under_way > kLongestUnderWay - kSlack) {
+    line.lead = batch.acknowledged_after - kLongestUnderWay / 2;
+    line.held = line.lead - batch.sent_by;
+  } else if (std::chrono::abs(batch.sent_by) > kSlack || !Admits(batch, line)) {
+    line.lead = std::min(batch.sent_by + kJitter, batch.acknowledged_after);
+  }
+  return line;
+}
+
+// Gives `next` the gain that would have kept `last` on course, if drift and slews can explain it.
+void Slope(const Line& last, const BatchDates& batch, Line& next) {
+  if (!IsSure(last) || !IsSure(next) || last.held + next.held > 0s || next.lead == 0s) return;
+  const Duration lead = std::min(LowestOnASlope(batch) + kSlack / 2, batch.acknowledged_after);
+  const double gain = std::chrono::duration<double>(lead - last.lead) /
+                      std::max<Duration>(next.anchor - last.anchor, 1us);
+  if (std::abs(gain) > kSteepest) return;
+  next.lead = lead;
+  next.gain_ppm = std::llround(gain * kMillion);
+}
+
+bool Continues(const Line& last, const BatchDates& batch, const Line& next) {
+  if (last.disputed || batch.disputed) return last.disputed == batch.disputed;
+  const bool detour_ends = last.lead != 0s && next.lead == 0s && batch.sent_by >= -kJitter &&
+                           batch.last > last.anchor + kShortestDetour;
+  return last.doubt == 0s && Admits(batch, last) && !detour_ends;
+}
+
+}  // namespace
+
+Timestamp Calendar::Line::DateOf(Timestamp ts) const {
+  ts = std::max(ts, anchor);
+  return ts + lead + Times(ts - anchor, static_cast<double>(gain_ppm) / kMillion);
+}
+
+bool Calendar::Add(const BatchDates& batch) {
+  Line next = LineThrough(batch);
+  if (!lines.empty()) {
+    Line& last = lines.back();
+    if (batch.last <= last.until) return false;
+    if (Continues(last, batch, next)) {
+      last.until = batch.last;
+      return false;
+    }
+    if (last.doubt > 0s && next.doubt > 0s && last.gain_ppm == 0 &&
+        next.DateOf(next.from) - next.doubt <= last.DateOf(last.until)) {
+      const Duration least = std::min(last.lead - last.doubt, next.lead - next.doubt);
+      last.lead = std::max(last.lead, next.lead);
+      last.doubt = last.lead - least;
+      last.until = batch.last;
+      return true;
+    }
+    if (lines.size() >= kFewLines) Slope(last, batch, next);
+  }
+  Append(next);
+  return true;
+}
+
+void Calendar::Append(Line line) {
+  if (!lines.empty()) line.from = std::max(line.from, lines.back().until + 1us);
+  if (line.from > line.until) return;
+  if (lines.size() == kMostLines) lines.erase(lines.begin());
+  spdlog::trace("from {} to {}, the date leads by {} us and gains {} ppm, {} us in doubt{}",
+                line.from, line.until, line.lead / 1us, line.gain_ppm, line.doubt / 1us,
+                line.disputed ? ", disputed" : "");
+  lines.push_back(line);
+}
+
+Result<Timestamp> Calendar::AtDate(Timestamp date, const Timeline& timeline, Timestamp horizon,
+                                   Timestamp dated_ts) const {
+  const auto has_begun = [date](const Line& line) {
+    return !line.disputed && line.DateOf(line.from) <= date;
+  };
+  const auto next = std::ranges::find_if(lines.rbegin(), lines.rend(), has_begun).base();
+  Timestamp ts = date;
+  Timestamp shown{INT64_MIN};
+  if (next != lines.begin()) {
+    const Line& line = next[-1];
+    ts = TimestampOn(line, date);
+    if (next == lines.end() && ts > dated_ts) return ts;
+    if (next == lines.end() || ts < line.until) {
+      if (line.doubt == 0s) return ts;
+      return Undated();
+    }
+    shown = line.until;
+  }
+  const auto hidden = std::ranges::find(next, lines.end(), false, &Line::disputed);
+  const bool all_lined =
+      next != lines.end() && next == hidden && (next != lines.begin() || next->from <= horizon);
+  if (!all_lined) {
+    ASSIGN_OR_RETURN(ts, timeline.AtDate(date, dated_ts));
+  }
+  if (hidden != lines.end()) {
+    if (hidden->DateOf(hidden->from) - hidden->doubt < date) return Undated();
+    ts = std::min(ts, hidden->from - 1us);
+  }
+  return std::max(ts, shown);
+}
+
+Timestamp Calendar::InEffectAt(Timestamp ts) const {
+  const auto holds = [ts](const Line& line) {
+    return line.held > 0s && line.from <= ts && ts < line.anchor + line.held;
+  };
+  const auto line = std::ranges::find_if(lines, holds);
+  return line == lines.end() ? ts : line->from - 1us;
+}
+
+void Calendar::Forget(Timestamp horizon) { ForgetBelow(lines, horizon); }
+
+}  // namespace varve

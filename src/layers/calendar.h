@@ -1,0 +1,78 @@
+// The date at which each commit took effect, wherever the clocks agreed (F9).
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "layers/timeline.h"
+
+namespace varve {
+
+// A date may show a commit that was under way then, if it took effect within this long.
+inline constexpr Duration kLongestUnderWay = 500ms;
+
+// A leader's reading of its wall clock for one batch.
+struct Stamping {
+  // The batch's commits lie in [first, last). With none, the two are equal.
+  Timestamp first;
+  Timestamp last;
+  // Of the wall clock over `last`.
+  Duration lead{};
+};
+
+// What is known of one batch. A date is exact if it shows the batch from any moment between the two
+// bounds, which are leads over `last`. If they cross, the dates between them are in doubt.
+struct BatchDates {
+  Timestamp first;
+  Timestamp last;
+  Duration sent_by{};
+  Duration acknowledged_after{};
+  // The clocks disagreed, so the bounds mean nothing.
+  bool disputed = false;
+};
+
+// Straight lines that pass between the bounds of every batch up to the log's `dated_ts`. While the
+// last line does, the state needs no change.
+struct Calendar {
+  // Commits up to `anchor` took effect at `anchor + lead`, and later ones along the line.
+  struct Line {
+    Timestamp DateOf(Timestamp ts) const;
+
+    // Nothing was committed between one line and the next.
+    Timestamp from;
+    Timestamp anchor;
+    Timestamp until;
+    Duration lead{};
+    int64_t gain_ppm = 0;  // Of the lead.
+    // Each commit may have been acknowledged this much earlier.
+    Duration doubt{};
+    // How late its first batch took effect, if by over kLongestUnderWay.
+    Duration held{};
+    bool disputed = false;
+    OptionalFields optional_fields;
+  };
+
+  // Older ones are dropped, which leaves their dates to the timeline.
+  static constexpr size_t kMostLines = 512;
+
+  // Takes a batch after all earlier ones. False if only the last line's `until` has changed.
+  bool Add(const BatchDates& batch);
+  // Takes what `line` covers after the last line.
+  void Append(Line line);
+
+  // As Timeline::AtDate, which answers where no line does, or only a disputed one.
+  Result<Timestamp> AtDate(Timestamp date, const Timeline& timeline, Timestamp horizon,
+                           Timestamp dated_ts) const;
+
+  // The newest timestamp whose commits had taken effect when the cluster's clock said `ts`.
+  Timestamp InEffectAt(Timestamp ts) const;
+
+  // Drops what is below the horizon.
+  void Forget(Timestamp horizon);
+
+  std::vector<Line> lines;  // Oldest first.
+  // Only in a cut: its batches after `dated_ts`, by the leader's clock alone.
+  std::vector<Line> unchecked;
+};
+
+}  // namespace varve

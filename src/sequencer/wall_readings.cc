@@ -1,0 +1,188 @@
+#include "sequencer/wall_readings.h"
+
+#include <algorithm>
+
+#include "base/executor.h"
+#include "base/limits.h"
+#include "log/lease.h"
+
+namespace varve {
+namespace {
+
+// Two readings that are further apart than this were interrupted.
+constexpr Duration kLongestReading = 200us;
+// A clock that gives whole seconds may contradict this one only once in each.
+constexpr Duration kDisputeLife = 1s;
+// A checkpoint does not keep its batches' records, so only later ones bear out their dates. They
+// must do so to within this, which allows for their own time on the way to the store.
+constexpr Duration kCutSlack = 250ms;
+
+// How far two right clocks can seem to part in this time.
+Duration Tolerance(Duration time) { return kClockGrain + time / kDriftDivisor; }
+
+// A cut's lines end as its last batch does.
+std::optional<Stamping> StampingOf(const UndatedBatch& batch) {
+  if (batch.lines.empty()) return batch.stamping;
+  const Calendar::Line& line = batch.lines.back();
+  if (line.disputed) return std::nullopt;
+  return Stamping{line.until, line.until, line.DateOf(line.until) - line.until};
+}
+
+// Their leader's clock may have stood still unnoticed, so it gives only lower bounds. A batch was
+// closed before its record landed, before this node read it, and before the next was.
+std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution, WallReading now) {
+  // A copy of the store has the dates of the copying, so none of its records seems on time.
+  const bool is_original = std::ranges::any_of(batches, [](const UndatedBatch& batch) {
+    const std::optional<Stamping> own = StampingOf(batch);
+    return own && batch.landed && *batch.landed < own->last + own->lead + kClockTolerance;
+  });
+  std::deque<BatchDates> bounds;
+  struct Later {
+    Timestamp closed_by, date, steady;
+  };
+  std::optional<Later> later;
+  // Of this record or any later one, since a repeated create can give a record a later date.
+  Timestamp first_seen = Timestamp::Max();
+  for (size_t i = batches.size(); i-- > 0;) {
+    const UndatedBatch& batch = batches[i];
+    const std::optional<Stamping> own = StampingOf(batch);
+    if (!own) {
+      bounds.push_front({.last = batch.closed.ts, .disputed = true});
+      continue;
+    }
+    const Timestamp date = own->last + own->lead;
+    const Duration since = Elapsed(batch.read_at, now.at);
+    Timestamp closed_by = now.date - since;
+    bool disputed = date > closed_by + Tolerance(since);
+    Timestamp landed = date;
+    if (batch.landed) {
+      const Timestamp landed_by = *batch.landed + resolution;
+      disputed |= date > landed_by + 2 * kClockGrain;
+      closed_by = std::min(closed_by, landed_by);
+      first_seen = std::min({first_seen, *batch.landed, now.date - since});
+      if (is_original) landed = std::max(date, first_seen);
+    }
+    if (later) {
+      const Duration between = std::min(later->date - date, later->steady - batch.closed.steady());
+      closed_by = std::min(closed_by, later->closed_by - std::max(between, {}));
+    }
+    later = {closed_by, date, batch.closed.steady()};
+    // As under a leader that lives, a dispute reaches back to all that is not settled.
+    disputed |= !bounds.empty() && bounds.front().disputed;
+    bounds.push_front({own->first, own->last, std::max(closed_by, date) - own->last,
+                       landed - own->last, disputed});
+  }
+  return bounds;
+}
+
+}  // namespace
+
+WallReading WallReading::Take() {
+  for (;;) {
+    const Instant before = Now();
+    const WallReading reading{Executor::Current().WallTime(), Now()};
+    if (Elapsed(before, reading.at) <= kLongestReading) return reading;
+  }
+}
+
+std::optional<Stamping> WallReadings::Close(Timestamp first, Timestamp last, WallReading now) {
+  Note(now);
+  const Duration lead = now.date - last;
+  const bool disputed = now.at < disputed_at_ + kDisputeLife;
+  unsettled_.push_back({first, last, lead, lead, disputed});
+  unconfirmed_.push_back(now);
+  if (disputed) return std::nullopt;
+  return Stamping{first, last, lead};
+}
+
+void WallReadings::Confirm(WallReading now) {
+  Note(now);
+  if (unconfirmed_.size() <= unsettled_.size()) {
+    BatchDates& batch = unsettled_[unsettled_.size() - unconfirmed_.size()];
+    // Without any leap, which may be the start of an error.
+    const auto [closed, closed_at] = unconfirmed_.front();
+    batch.acknowledged_after = std::min(now.date, closed + Elapsed(closed_at, now.at)) - batch.last;
+  }
+  unconfirmed_.pop_front();
+}
+
+void WallReadings::HearStore(Timestamp date, Duration resolution, WallReading now) {
+  const Timestamp asked =
+      unconfirmed_.empty() ? now.date - kClockTolerance : unconfirmed_.front().date;
+  const Duration tolerance = Tolerance(Elapsed(last_.at, now.at));
+  if (date > now.date + tolerance || date + resolution < asked - tolerance) Dispute(now.at);
+}
+
+void WallReadings::HearNodes(Lead lead, Duration age, WallReading now) {
+  Note(now);
+  // An upper bound from before a freeze of this machine is too low by all of it.
+  const bool is_ahead = lead.most < -Tolerance(age) && now.at - age > leapt_at_;
+  if (is_ahead || lead.least > Tolerance(age)) Dispute(now.at);
+}
+
+// A clock that leaps ahead has either just been frozen or just been set right after a freeze. So
+// any commit that is not settled may have come after that freeze.
+void WallReadings::Note(WallReading now) {
+  const Duration passed = Elapsed(last_.at, now.at);
+  const Duration leap = now.date - std::exchange(last_, now).date - passed;
+  if (leap < -Tolerance(passed)) Dispute(now.at);
+  if (leap <= Tolerance(passed)) return;
+  leapt_at_ = now.at;
+  bool follows_commit = false;
+  for (BatchDates& batch : unsettled_) {
+    follows_commit |= batch.first < batch.last;
+    if (follows_commit) batch.sent_by += leap;
+  }
+}
+
+void WallReadings::Dispute(Instant now) {
+  // While a dispute lives, all that is not settled is marked already.
+  if (now < std::exchange(disputed_at_, now) + kDisputeLife) return;
+  for (BatchDates& batch : unsettled_) batch.disputed = true;
+}
+
+bool WallReadings::Settle(Timestamp dated_ts, Calendar& calendar) {
+  if (dated_ts <= dated_ts_) return false;
+  if (!calendar.lines.empty()) {
+    calendar.lines.back().until = std::max(calendar.lines.back().until, dated_ts_);
+  }
+  bool changed = !inherited_.empty();
+  if (changed) SettleInherited(calendar);
+  inherited_.clear();
+  // The batch that reaches `dated_ts` shows that no later one was acknowledged before its date.
+  for (; !unsettled_.empty() && dated_ts_ < dated_ts; unsettled_.pop_front()) {
+    changed |= calendar.Add(unsettled_.front());
+    dated_ts_ = unsettled_.front().last;
+  }
+  return changed;
+}
+
+void WallReadings::SettleInherited(Calendar& calendar) const {
+  std::deque<BatchDates> bounds = Bounds(inherited_, listing_resolution_, began_);
+  for (size_t i = 0; i < bounds.size(); ++i) {
+    BatchDates& batch = bounds[i];
+    batch.disputed |= disputed_at_ != kLongAgo;
+    if (batch.disputed) {
+      calendar.Add(batch);
+      continue;
+    }
+    const std::vector<Calendar::Line>& lines = inherited_[i].lines;
+    for (Calendar::Line line : lines) {
+      const Duration missed = batch.last + batch.sent_by - lines.back().DateOf(batch.last);
+      if (missed > kCutSlack) {
+        line.lead += missed;
+        line.doubt += missed;
+      }
+      calendar.Append(line);
+    }
+    if (batch.first < batch.last) calendar.Add(batch);
+  }
+}
+
+std::vector<Calendar::Line> WallReadings::Unchecked() const {
+  Calendar calendar;
+  for (const BatchDates& batch : unsettled_) calendar.Add(batch);
+  return std::move(calendar.lines);
+}
+
+}  // namespace varve

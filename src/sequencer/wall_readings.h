@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "layers/view.h"
+
+namespace varve {
+
+// This machine's wall clock and its monotonic one, read together.
+struct WallReading {
+  static WallReading Take();
+
+  Timestamp date;
+  Instant at;
+};
+
+// Dates each batch by the leader's own wall clock, and holds it back from the calendar until the
+// other clocks have had their chance to dispute that one (F9). It does no I/O.
+class WallReadings {
+ public:
+  // Earlier leaders have dated the log up to `dated_ts`.
+  WallReadings(Timestamp dated_ts, WallReading now)
+      : dated_ts_(dated_ts), began_(now), last_(now) {}
+
+  // Takes over what they left undated, whose records' dates may be early by `resolution`. Call it
+  // before Settle.
+  void Inherit(UndatedBatches batches, Duration resolution) {
+    inherited_ = std::move(batches);
+    listing_resolution_ = resolution;
+  }
+
+  // A batch with commits in [first, last) is closed, and the cluster's clock says `last`. Gives
+  // what to log with it for a successor, unless this clock is disputed.
+  std::optional<Stamping> Close(Timestamp first, Timestamp last, WallReading now);
+  // The oldest unconfirmed batch is about to be acknowledged.
+  void Confirm(WallReading now);
+
+  // The store gave this date, which may be early by `resolution`, for a record of that batch.
+  void HearStore(Timestamp date, Duration resolution, WallReading now);
+  // Most nodes' clocks lead this one by `lead`, by readings that are at most `age` old.
+  void HearNodes(Lead lead, Duration age, WallReading now);
+
+  // Adds the batches up to the new `dated_ts`. True if that is a new state.
+  bool Settle(Timestamp dated_ts, Calendar& calendar);
+  // Lines through the rest.
+  std::vector<Calendar::Line> Unchecked() const;
+
+ private:
+  void Note(WallReading now);
+  void Dispute(Instant now);
+  void SettleInherited(Calendar& calendar) const;
+
+  Timestamp dated_ts_;
+  const WallReading began_;
+  WallReading last_;
+  Instant leapt_at_ = kLongAgo;
+  Instant disputed_at_ = kLongAgo;
+  UndatedBatches inherited_;
+  Duration listing_resolution_{};
+  std::deque<BatchDates> unsettled_;
+  // The clocks at the close of each of the newest batches that are not confirmed yet.
+  std::deque<WallReading> unconfirmed_;
+};
+
+}  // namespace varve
