@@ -33,3 +33,19 @@ A write is overdue by the monotonic clock, the wall clock or the store's, whiche
 | **Read the date before judging, and count only what it has gained in the last minute** | One more request |
 
 S3's dates are whole seconds, so a loss of up to 2.5 s can hide. Clients wait 3 s longer for that. The refusal is `OVERLOADED`, since `LATE` settles a write, and says that the cluster's clock has passed its deadline.
+
+## What it cost
+
+Writes' waits in ms, as medians of three alternating runs on 32 cores of an AMD EPYC, with a directory store. Reads did not change. Every write of this load has a deadline.
+
+```sh
+varve bench harrowgate --nodes 4 --rows 200000 --documents 500 --rate 0.25 --connections 200 --scans 0 --warm-up 3s --length 10s --checkpoint-interval 3s --store-delay 10ms
+```
+
+| `--store-delay` | p50 before | After | p99 before | After |
+| --- | --- | --- | --- | --- |
+| 0 | 2.9 | 3.3 | 10.0 | 10.1 |
+| 10 ms | 28.7 | 43.0 | 39.4 | 54.8 |
+
+One reading of the date is under way at a time, so a write waits for one and a half. The first version took 56 ms at p50 with no delay, and passed every test: when
+the answer came at once, it waited 100 ms for a signal that had already been given.
