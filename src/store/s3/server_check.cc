@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <set>
 
+#include <absl/strings/str_split.h>
 #include <nlohmann/json.hpp>
 
 #include "base/async.h"
@@ -33,25 +36,48 @@ Task<Status> CheckQuorums(S3Channel& channel) {
       to_write, to_read, to_read - 1);
 }
 
+nlohmann::json FieldOf(const nlohmann::json& object, const char* name) {
+  return object.contains(name) ? object[name] : nlohmann::json();
+}
+
+// MinIO's account of its drives, which it gives only to a key with admin:StorageInfo.
+Task<nlohmann::json> AskForDrives(S3Channel& channel) {
+  const S3Request request{.method = "GET", .server_path = "/minio/admin/v3/storageinfo"};
+  const S3Answer answer = co_await channel.Call(request);
+  if (!answer.ok()) std::ignore = channel.TakeRefusal();
+  const auto account =
+      nlohmann::json::parse(answer.http.body.view(), nullptr, /*allow_exceptions=*/false);
+  co_return FieldOf(account, "Disks");
+}
+
+// A create syncs only the servers of its own erasure set. So it vouches for an object that was
+// found unsynced only if every set has the same servers.
+Status CheckSets(const nlohmann::json& drives) {
+  std::map<nlohmann::json, std::set<std::string>> servers;
+  for (const nlohmann::json& drive : drives) {
+    // A URL, or on a single server a path.
+    const std::vector<std::string> parts = absl::StrSplit(FieldOf(drive, "endpoint").dump(), '/');
+    if (FieldOf(drive, "state") != "ok" || parts.size() < 3 || !parts[1].empty()) return kOk;
+    servers[FieldOf(drive, "set_index")].insert(parts[2]);
+  }
+  const auto is_like_first = [&](const auto& set) { return set.second == servers.begin()->second; };
+  if (std::ranges::all_of(servers, is_like_first)) return kOk;
+  return Error{ErrorCode::kInvalid,
+               "MinIO's erasure sets lie on different servers, so that a power cut can lose "
+               "acknowledged writes. Use a pool in which every server has drives in every set"};
+}
+
 // Drives that are away can hide every object of a store, and a new one would then replace them.
-// Only MinIO's account of its drives can tell, which it gives to a key with admin:StorageInfo.
-Task<Status> CheckEmptyStoreIsWhole(S3Channel& channel) {
+Task<Status> CheckEmptyStoreIsWhole(S3Channel& channel, nlohmann::json drives) {
   constexpr int kMostProbes = 200;
+  const auto away = std::ranges::count_if(
+      drives, [](const nlohmann::json& drive) { return FieldOf(drive, "state") != "ok"; });
+  if (away == 0) co_return kOk;
   CO_ASSIGN_OR_RETURN(const auto objects, co_await ListFirstObjects(channel, "", kMostProbes));
   const auto is_probe = [](const ObjectInfo& object) {
     return object.name.starts_with(kProbePrefix);
   };
   if (!std::ranges::all_of(objects, is_probe)) co_return kOk;
-  const S3Request request{.method = "GET", .server_path = "/minio/admin/v3/storageinfo"};
-  const S3Answer answer = co_await channel.Call(request);
-  std::ignore = channel.TakeRefusal();
-  const auto account =
-      nlohmann::json::parse(answer.http.body.view(), nullptr, /*allow_exceptions=*/false);
-  if (!answer.ok() || !account.contains("Disks")) co_return kOk;
-  const auto away = std::ranges::count_if(account["Disks"], [](const nlohmann::json& drive) {
-    return drive.contains("state") && drive["state"] != "ok";
-  });
-  if (away == 0) co_return kOk;
   co_return MakeError(ErrorCode::kUnavailable,
                       "the store looks empty, but {} of MinIO's drives are away, which can hide "
                       "all that it holds. Bring them back, and try again",
@@ -105,7 +131,11 @@ Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind) {
   // A look that fails shows no rule, and the next trial looks again.
   for (const Future<Status>& look : looks) std::ignore = co_await look;
   CO_RETURN_IF_ERROR(quorums);
-  if (MayBeMinio(kind)) CO_RETURN_IF_ERROR(co_await CheckEmptyStoreIsWhole(channel));
+  if (MayBeMinio(kind)) {
+    const nlohmann::json drives = co_await AskForDrives(channel);
+    CO_RETURN_IF_ERROR(CheckSets(drives));
+    CO_RETURN_IF_ERROR(co_await CheckEmptyStoreIsWhole(channel, drives));
+  }
   co_return channel.expiry().Check(Now());
 }
 
