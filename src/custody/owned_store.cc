@@ -27,6 +27,11 @@ constexpr Duration kLogCheckInterval = 100ms;
 // How long a node that must stop waits for its creates to be taken back.
 constexpr Duration kTakeBackPatience = 2s;
 
+Task<Status> AllOf(std::vector<Future<Status>> checks) {
+  for (const Future<Status>& check : checks) CO_RETURN_IF_ERROR(co_await check);
+  co_return kOk;
+}
+
 }  // namespace
 
 class OwnedStore::Claim {
@@ -92,15 +97,15 @@ class OwnedStore::Claim {
     std::vector<Future<Status>> looks;
     if (record && (created.ok() || created.Is(ErrorCode::kExists))) {
       self->chain_.OnStored(*record);
-      for (const LogPosition position : earlier)
-        looks.push_back(Start(scope, self->LookFor(position)));
+      looks = self->LookForEach(scope, earlier);
+    }
+    if (created.ok() && (record || root) && self->store_.may_misplace()) {
+      looks.push_back(Start(scope, self->CheckDiskTakesWrites()));
     }
     if (owned.ok() && (check_after || answered_at >= checked_at + kSuspectDelay)) {
       owned = co_await self->Check(quick_lane);
     }
-    for (const Future<Status>& look : looks) {
-      if (owned.ok()) owned = co_await look;
-    }
+    if (owned.ok()) owned = co_await AllOf(std::move(looks));
     const Owner owner = self->owner_;
     // In a store that was rolled back, a record would lie beyond a gap, where no node could pass.
     if (created.ok() && (owner == Owner::kThisInThePast || (owner == Owner::kAnother && root))) {
@@ -135,6 +140,24 @@ class OwnedStore::Claim {
     if (object.ok()) co_return kOk;
     co_return MakeError(ErrorCode::kUnavailable, "{} was created, but cannot be read: {}", name,
                         object.error().message);
+  }
+
+  // MinIO's sync reports no failure. But a disk whose journal has failed takes no later write.
+  Task<Status> CheckDiskTakesWrites() {
+    // Writes of one name wait for each other.
+    constexpr unsigned kNames = 16;
+    const std::string name = fmt::format("probes/sync-{}", disk_checks_++ % kNames);
+    const Result<Copies> written = co_await store_.Overwrite(name, Bytes("."));
+    if (!written.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(written);
+    co_return kOk;
+  }
+
+  std::vector<Future<Status>> LookForEach(TaskScope& scope,
+                                          const std::vector<LogPosition>& written) {
+    std::vector<Future<Status>> looks;
+    looks.reserve(written.size());
+    for (const LogPosition position : written) looks.push_back(Start(scope, LookFor(position)));
+    return looks;
   }
 
   // For a record that this process wrote. It may lie beyond a seal, and have been collected there.
@@ -220,6 +243,7 @@ class OwnedStore::Claim {
   std::atomic<Instant> read_at_ = kLongAgo;
   std::atomic<Duration> check_time_{};
   std::atomic<int> creates_ = 0;  // Under way.
+  std::atomic<unsigned> disk_checks_ = 0;
   std::mutex mutex_;
   Noted noted_;
   RecordChain chain_;
