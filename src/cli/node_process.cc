@@ -243,6 +243,9 @@ Task<Status> NodeProcess::CheckLive() {
 Status NodeProcess::CheckReady() const {
   if (draining_) return Error{ErrorCode::kUnavailable, "draining"};
   if (!server_) return Error{ErrorCode::kUnavailable, "starting"};
+  if (options_.server.tls && options_.server.tls->expired()) {
+    return Error{ErrorCode::kUnavailable, "certificate expired"};
+  }
   if (node_->view()->Unvouched(Now()) > kMaxLag) return Error{ErrorCode::kLagging, "lagging"};
   has_indexes_ = has_indexes_ || node_->view()->checkpoint->indexed();
   if (!has_indexes_ || !cache_->stocked()) return Error{ErrorCode::kUnavailable, "warming"};
