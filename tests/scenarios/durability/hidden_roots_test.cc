@@ -1,4 +1,4 @@
-// Roots that a store misses for a while, as MinIO does when its drives are away in turn (L12).
+// Roots that a store misses for a while, as MinIO does when its drives are away in turn (L14).
 #include "catalog/anchors.h"
 #include "tests/scenarios/stories.h"
 
