@@ -28,6 +28,8 @@ class Drives:
         self._home = home
         for i in range(count):
             self._run(f"mkdir disk{i} drive{i} && mount -t tmpfs tmpfs disk{i}")
+            # MinIO would format a bare mount point that it can write to, as a replacement.
+            self._run(f"mount -t tmpfs -o ro tmpfs drive{i}")
             self._run(f"mkdir disk{i}/{BUCKET} && mount --bind disk{i} drive{i}")
 
     def _run(self, script):
