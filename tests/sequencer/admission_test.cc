@@ -11,6 +11,7 @@ class MockStore : public Store {
  public:
   MOCK_METHOD(Future<Status>, Create, (std::string, Bytes, Lane), (override));
   MOCK_METHOD(Future<Status>, CreateOnce, (std::string, Bytes), (override));
+  MOCK_METHOD(Future<Result<Copies>>, Overwrite, (std::string, Bytes), (override));
   MOCK_METHOD(Future<Result<bool>>, Exists, (std::string, Lane), (override));
   MOCK_METHOD(Future<Result<Bytes>>, Get, (std::string, GetOptions), (override));
   MOCK_METHOD(Future<Result<std::vector<ObjectInfo>>>, List, (std::string, NameRange, Lane),

@@ -3,6 +3,7 @@ that it has kept."""
 
 import contextlib
 import itertools
+import re
 import subprocess
 import threading
 import time
@@ -83,6 +84,7 @@ def answer(node, *command):
 def test_a_new_leader_waits_for_records_that_are_out_of_sight(pool, start_cluster):
     drives = pool(5, parity=2)
     cluster = start_cluster(1, store=STORE)
+    cluster.checkpoint()
     keys = [f"key{i}" for i in range(50)]
     with drives.away(0, 1):
         for key in keys:
@@ -91,7 +93,7 @@ def test_a_new_leader_waits_for_records_that_are_out_of_sight(pool, start_cluste
         time.sleep(NOTICE_SECONDS)  # Or MinIO would heal the last records.
     with drives.away(2, 3):
         newcomer = cluster.add_node(wait=False)
-        wait_until(lambda: "drives" in newcomer.log() or "leads epoch" in newcomer.log())
+        wait_until(lambda: re.search("waiting for|cannot follow|leads epoch", newcomer.log()))
     assert wait_until(lambda: newcomer.call("MGET", *keys)) == [b"kept"] * len(keys)
 
 
