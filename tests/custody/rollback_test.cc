@@ -1,6 +1,7 @@
 // Stores that keep their id and lose objects: one that is rolled back, and one whose drive
 // vanishes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/envelope.h"
 #include "catalog/format2.h"
@@ -154,6 +155,16 @@ TEST_F(Rollback, OfARecordThatLandedAfterTheNextIsSeen) {
   ASSERT_TRUE(box_.Run(std::move(first)).ok());
   objects_.Remove(Name(1));
   EXPECT_TRUE(box_.Run(store_.Create(Name(3), {}, Lane::kLog)).Is(ErrorCode::kCorrupt));
+}
+
+// Expected to fail: only a look for every record since the cut would show any gap.
+TEST_F(Rollback, ThatSparesARecordWhichLandedMeanwhileFailsTheNextCreate) {
+  for (const int64_t slot : {1, 2, 3}) {
+    ASSERT_TRUE(box_.Run(store_.Create(Name(slot), {}, Lane::kLog)).ok());
+  }
+  objects_.Remove(Name(2));
+  const bool acknowledged = box_.Run(store_.Create(Name(4), {}, Lane::kLog)).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(acknowledged), "acknowledged");
 }
 
 TEST_F(Rollback, IsNotSuspectedByAWriterWhoseRecordsWereCollected) {
