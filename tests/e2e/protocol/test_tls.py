@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from harness import PATIENCE, fetch, varve, wait_until
+from rig.clocks import Clock
 from rig.resp import frame
 from wire import Wire
 
@@ -49,6 +50,15 @@ def secured(start_cluster, certify):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.load_verify_locations(authority)
     return cluster, context
+
+
+def test_a_node_whose_certificate_has_expired_is_not_ready(start_cluster, certify, tmp_path):
+    clock, options = Clock(tmp_path / "clock"), certify("good")
+    client_options = {"ssl": True, "ssl_ca_certs": str(options["tls_ca"])}
+    node = start_cluster(0, client_options=client_options, **options).add_node(prefix=clock.prefix)
+    wait_until(lambda: fetch(node.url + "/readyz")[0] == 200)
+    clock.set_wall_error(31 * 24 * 3600)
+    assert fetch(node.url + "/readyz") == (503, "certificate expired\n")
 
 
 def test_a_renewed_certificate_is_taken_up_unless_peers_would_refuse_it(secured, certify):
