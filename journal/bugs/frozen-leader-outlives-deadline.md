@@ -14,6 +14,7 @@ outcome 3 s later. If the store's clock alone leaps ahead, writes with nearer de
 **Fix.** The leader reads the store's date after such a write has arrived. If the store's clock has lately gained on the cluster's, the deadline counts as that much earlier.
 
 **What failed.** The first version exempted a leader whose clock counts freezes. Seed 411 of the simulator then lost 11 s in a failover, with every node's wall clock set back. The loss now counts on any leader.
+The second exempted a cluster's first leader, which in seed 302213 began 13 s behind by a slow wall clock. Now a store whose clock is ahead costs a new cluster its near deadlines for a minute.
 
 **Still open.** If the cluster's clock never makes the loss up, it is forgotten after a minute, so a deadline that was set further ahead passes late. Remembering it for good would refuse near deadlines for good.
 

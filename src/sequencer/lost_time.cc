@@ -17,16 +17,14 @@ static_assert(kNoise + kDateGrain < kDeadlineSlack);
 }  // namespace
 
 void LostTime::Inherit(Instant now, const ClusterState& state) {
-  if (state.reigns.empty()) return;
-  const Timestamp since =
-      std::max(state.timeline.dated_ts() - kMemory, state.reigns.front().after_ts);
+  const Timestamp since = state.timeline.dated_ts() - kMemory;
   std::optional<Duration> least;
   for (const Timeline::Span& span : state.timeline.spans) {
     if (span.until <= since || span.store == kUnknownLead) continue;
     const Duration lead = std::clamp<Duration>({}, span.store.least, span.store.most);
     least = std::min(least.value_or(lead), lead);
   }
-  if (least) Hear(now, *least);
+  Hear(now, least.value_or(0s));
 }
 
 void LostTime::Hear(Instant now, Duration lead) {

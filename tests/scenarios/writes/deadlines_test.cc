@@ -115,6 +115,16 @@ TEST_P(LateLanding, StarvesNoReadThoughEveryWriteIsOverdue) {
   for (Pending<std::string>& read : reads) EXPECT_EQ(read.get(), "old");
 }
 
+TEST(FirstLeader, CountsTheTimeThatItsSlowClockHasLostSinceInit) {
+  TestCluster cluster({.nodes = 0});
+  Commit booking = Write(OpKind::kPut, "k", "booked");
+  booking.not_after = World::kGenesis + 10s;
+  cluster.RunFor(20s);
+  TestNode& node = cluster.AddNode({.clock = {.wall_offset = -1h}});
+  cluster.Put("k", "newer");
+  EXPECT_EQ(Outcome(node.Submit(booking)), "OVERLOADED");
+}
+
 INSTANTIATE_TEST_SUITE_P(ProofBy, LateLanding,
                          testing::Values(Kind{"Store"}, Kind{.name = "Deputies", .deputies = 2},
                                          Kind{.name = "TrustedClock", .trust_clock = true},
