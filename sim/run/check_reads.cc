@@ -38,7 +38,7 @@ class ReadChecker {
 
   void CheckTimestamp(When when, Timestamp ts) {
     if (when.kind == When::Kind::kAt) Expect(ts == when.ts, "a read uses the timestamp asked for");
-    if (when.kind == When::Kind::kAgo) CheckAge(when.ago, ts + when.ago);
+    if (when.kind == When::Kind::kAgo) CheckAge(when.ago, ts);
     if (when.kind == When::Kind::kAt || when.kind == When::Kind::kAgo) return;
     Expect(Advance(ts) == ts, "a connection never reads before what it has written or read");
     if (when.kind == When::Kind::kLatest) {
@@ -49,11 +49,13 @@ class ReadChecker {
     }
   }
 
-  // `clock` is what the node took the time to be.
-  void CheckAge(Duration age, Timestamp clock) {
+  void CheckAge(Duration age, Timestamp ts) {
+    // The latest that the node can have taken the time to be. A state lasts until the next lands.
+    const auto hold = history_.holds.find(ts);
+    const Timestamp clock = (hold == history_.holds.end() ? ts : hold->second) + age;
     // What the clock gained is no time, and to count it would make the read too young. Between
     // steps it gains by slews alone.
-    const auto step = history_.steps.upper_bound(clock - age);
+    const auto step = history_.steps.upper_bound(ts);
     const auto is_within = [&](WorldTime when) {
       return when >= operation_->sent - age && when <= operation_->answered;
     };
@@ -64,8 +66,8 @@ class ReadChecker {
     const Duration gained = MostGained(clock - age, seen) + kGainGrain;
     Expect(clock + (stepped ? gained : std::min(gained, age / kSlewDivisor)) >= seen,
            "an age counts from after the connection's past");
-    Expect(clock <= MostClock(operation_->answered), "a read by age is at least that old");
-    Expect(clock - age <= truth_.UpperBound(operation_->answered - age * 99 / 100 + kClockGrain),
+    Expect(ts + age <= MostClock(operation_->answered), "a read by age is at least that old");
+    Expect(ts <= truth_.UpperBound(operation_->answered - age * 99 / 100 + kClockGrain),
            "a read by age is at least that old, in true time");
     // A node that is cut off counts on from its last news, which will do while it has that age.
     const WorldTime fresh = operation_->sent - kMostStaleness;
@@ -74,7 +76,7 @@ class ReadChecker {
       in_time = clock >= truth_.NewestAnswer(fresh - WithDrift(since + kLongestLook)) + since;
     }
     Expect(in_time, "a read by age is at most 5 s older than that");
-    Expect(clock - age >= truth_.LowerBound(fresh - WithDrift(age)),
+    Expect(ts >= truth_.LowerBound(fresh - WithDrift(age)),
            "a read by age is at most 5 s older than that, in true time");
   }
 

@@ -158,6 +158,8 @@ struct History {
   std::vector<DateSighting> dates;
   // Where the clock had last stepped, as it does at each change of leader, and when that was seen.
   std::map<Timestamp, WorldTime> steps;
+  // By the timestamp before each batch that landed late, what the clock said as it took effect.
+  std::map<Timestamp, Timestamp> holds;
   // When each step was sent to the log, since its leader may die before it is seen.
   std::vector<WorldTime> step_times;
   // What the clock had gained by some of its timestamps: as far as was dated by then, and in all.

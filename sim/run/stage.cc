@@ -157,6 +157,9 @@ void Stage::InspectTimeline(const View& view) {
   history.gains.emplace(view.applied.ts,
                         Lead{-view.state->timeline.spans.back().steady.most, view.applied.gained});
   history.steps.emplace(view.state->timeline.stepped.ts, world().now());
+  for (const Calendar::Line& line : view.state->calendar.lines) {
+    if (line.held > 0s) history.holds.emplace(line.from - 1us, line.anchor + line.held);
+  }
   if (view.dated_ts > std::exchange(dated_ts_, std::max(dated_ts_, view.dated_ts))) {
     for (Duration ago = 500ms; ago < 1min; ago = ago * 5 / 4) {
       const Duration when = std::chrono::floor<Duration>(world().now()) - ago;

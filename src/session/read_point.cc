@@ -75,6 +75,7 @@ Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant no
   const Timestamp plain = time.ts - request.when.ago;
   const bool dated_nothing = !state.reigns.empty() && view.dated_ts <= state.reigns.back().after_ts;
   if (dated_nothing && (!ts.ok() || *ts < plain - kClockTolerance)) return NotYet();
+  if (ts.ok() && *ts <= view.applied_ts()) return state.calendar.InEffectAt(*ts);
   if (!ts.Is(ErrorCode::kInvalid)) return ts;
   if (view.dated_ts < state.timeline.stepped.ts && !state.timeline.spans.back().HasDates() &&
       now < request.arrived + kDoubtPatience) {
