@@ -1,5 +1,7 @@
 # Dates and ages from logged evidence
 
+While the clocks agree, dates are now answered by [the calendar](exact-dates.md).
+
 ## The problem
 
 A timestamp counted as a date until a later record objected ([wrong clocks](wrong-clocks.md)). That record might never land. A lone leader

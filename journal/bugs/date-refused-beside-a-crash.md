@@ -1,14 +1,17 @@
-# On S3, a date just around the crash of every node is refused
+# Beside a crash, a date lacked acknowledged writes or was refused
 
-State: open
+State: fixed, but for [stores that list whole seconds](dates-that-are-not-exact.md)
 
-Cost: none yet
+Cost: about 20 bytes in each batch, and a list in the state
 
-The audit on MinIO broke `dates-are-served` in two of its last three runs: with seed 474893 at 41399163, and with 720780 at 1a4d672b, whose record was not read. In the first, all seven nodes were killed for 1.3 s, a few seconds after they had been restarted in turn. From then on,
-38 reads got `ERR`. The three that were read asked for dates from 0.1 s before the kill to 0.8 s after it. No clock was wrong, and no answer was.
+**Found by** the audit on MinIO (seeds 384514, 474893 and 720780), and by a model-made test of dates in release 0.3.0.
 
-[Commands](../../docs/commands.md#time) allows this within 2 s of a crash on S3. The audit does not, and was left as it is, so it can fail again.
+**How it showed.** Every clock was right. After 4 crashes of 8, a second of dates got `ERR` for good. After others, 382 of 1,281 dates lacked a write that had been acknowledged before them, by up to 0.87 s.
 
-The cause was not traced. The guess is that a young leader had not yet found the edges of the store's whole seconds, so the times at which its last records landed bounded their dates only to over 1 s.
-Suspect 72f56a01 and b3df13a9 first, which changed those bounds. Both also cure wrong dates, so neither can simply be reverted.
-It has no test of its own yet.
+**Cause.** A successor converted its predecessor's last records' dates by the distance between the store's clock and the nodes', which one `Date` header gives only to a second.
+A date was read below the upper bound, and refused if the bounds were over 1 s apart. The first guess, that it took a young leader, was wrong.
+
+**Fix.** [Each batch is dated by its leader's clock](../exact-dates.md), and the listing only bears that out. That entry has the attempts that failed.
+The audit and the simulator again allow no acknowledged write to be missing while the clocks are right.
+
+**Test.** `ExactDates.SurviveCrashesOfEveryNode` and its neighbours, and `tests/e2e/clocks/test_dates_beside_a_crash.py`.

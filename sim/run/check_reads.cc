@@ -93,12 +93,18 @@ class ReadChecker {
   Timestamp MostClock(WorldTime when) const {
     Timestamp most;
     WorldTime previous{};
+    std::optional<WorldTime> next;
     for (const ClockSighting& sighting : history_.clocks) {
+      // A deposed leader may be sighted at the same moment as its successor.
+      if (next && sighting.when > *next) break;
       most = std::max(most, sighting.clock + WithDrift(when - previous));
-      if (sighting.when > when) return most;
-      previous = sighting.when;
+      if (sighting.when > when) {
+        next = sighting.when;
+      } else {
+        previous = sighting.when;
+      }
     }
-    return Timestamp::Max();
+    return next ? most : Timestamp::Max();
   }
 
   void CheckAnswer(const auto& /*call*/) {}

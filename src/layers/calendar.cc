@@ -160,6 +160,12 @@ Timestamp Calendar::InEffectAt(Timestamp ts) const {
   return line == lines.end() ? ts : line->from - 1us;
 }
 
-void Calendar::Forget(Timestamp horizon) { ForgetBelow(lines, horizon); }
+// An undisputed line stays below the horizon, to show that all earlier dates are too old.
+void Calendar::Forget(Timestamp horizon) {
+  const auto kept = std::ranges::find_if(lines.rbegin(), lines.rend(), [horizon](const Line& line) {
+    return !line.disputed && line.from <= horizon;
+  });
+  if (kept != lines.rend()) ForgetBelow(lines, kept->from);
+}
 
 }  // namespace varve

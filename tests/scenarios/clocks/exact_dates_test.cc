@@ -117,6 +117,17 @@ TEST_F(ExactDates, SurviveASlowListingAtARestart) {
   EXPECT_THAT(Answers(), Each("exact"));
 }
 
+TEST_F(ExactDates, AreTooOldAndNotInDoubtOnceTheHorizonIsAmongWrongClocks) {
+  cluster_.store().conditions().dates = StoreDates::kWholeSeconds;
+  AddNodes(1);
+  CrashAtEachPhaseOfASecond();
+  cluster_.RunFor(5s);
+  cluster_.store().StepWallClock(1h);
+  cluster_.Set("retention", 1s);
+  cluster_.RunFor(5s);
+  EXPECT_THAT(Answers(), Each("TOOOLD"));
+}
+
 TEST_F(ExactDates, LeaveOutAWriteThatLandedLongAfter) {
   TestNode& node = AddNodes(1);
   const Timestamp date = LandLate(6s);
