@@ -49,3 +49,5 @@ varve bench harrowgate --nodes 4 --rows 200000 --documents 500 --rate 0.25 --con
 
 One reading of the date is under way at a time, so a write waits for one and a half. The first version took 56 ms at p50 with no delay, and passed every test: when
 the answer came at once, it waited 100 ms for a signal that had already been given.
+
+On a store of 1 s, the further request put a document's verdict past its 3.5 s, for every copy. So a node now answers a copy by itself if it finds the token. There the first copy still gets `UNKNOWN`.

@@ -1,8 +1,8 @@
 # A write that timed out within 0.5 s replaced a newer one
 
-State: fixed, but for a write that is already queued for an overloaded leader, or whose proxy takes the replies
+State: partly fixed. Left are a timeout under 0.1 s, a write that is queued for an overloaded leader, a proxy that takes the replies, and a transaction that was reading when its absent key was deleted
 
-Cost: after a late half-close, writes wait for a round trip. One that was under way gets `LAGGING` if its keys are written meanwhile, by its own pipeline too.
+Cost: after a late half-close, writes wait for a round trip. Those that were uploading or looking up a key, or behind one that was, get `LAGGING`, as in 0.2.0.
 
 **Found by** an independent, model-made test of release 0.3.0. It came with [an earlier fix](good-writes-taken-for-abandoned.md).
 
@@ -11,7 +11,9 @@ Cost: after a late half-close, writes wait for a round trip. One that was under 
 **Cause.** Such a close looks like that of a client which closes its half and waits, so it was served.
 
 **Fix.** The two differ once a reply is sent: a closed socket resets the connection, and a half-closed one acknowledges. So further writes wait for that. A write that is already
-reading or uploading has no reply before it. It gets a `READAT` of the moment of the close, so it cannot land on a newer value.
+uploading has no reply before it, so it is refused. A transaction that is still reading gets a `READAT` of the moment of the close, since a refusal would bring the earlier bug back.
+
+**What failed.** At first uploads got that `READAT` too. A model-made test showed that one still undid a `DEL` of an absent key, which writes nothing.
 
 **Rejected.** A byte of urgent data would test the socket at once, but a middlebox that clears the flag would put it among the replies. `READAT` alone would refuse a pipeline's second write of a key.
 

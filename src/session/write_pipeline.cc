@@ -34,12 +34,18 @@ bool WantsEvidence(const Commit& commit, const Status& prepared) {
   return prepared.Is(ErrorCode::kFull) && !commit.token.empty();
 }
 
-// The receipt of an earlier copy of the same write, if the evidence shows one.
-std::optional<Receipt> EarlierReceipt(const Proposal& proposal, const View& view) {
+// The answer, if it needs no leader. A write that has already committed needs no room, and is
+// spared the reading of the date for its deadline, which a slow store leaves no time for.
+std::optional<Result<Receipt>> KnownVerdict(const Proposal& proposal, const Status& prepared,
+                                            Gateway& gateway) {
   const std::optional<TokenUse>& use = proposal.evidence.token;
   const bool repeats = use && use->fingerprint == proposal.fingerprint &&
-                       use->ages_from() > view.state->token_horizon;
-  return repeats ? std::optional(use->receipt) : std::nullopt;
+                       use->ages_from() > gateway.TakeView()->state->token_horizon;
+  if (repeats && (!prepared.ok() || std::get<Commit>(proposal.command).not_after)) {
+    return Result<Receipt>(use->receipt);
+  }
+  if (!prepared.ok()) return Result<Receipt>(prepared.error());
+  return std::nullopt;
 }
 
 // A write that is given up runs out of time at once, for which neither leader nor load is to blame.
@@ -71,7 +77,8 @@ Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_u
 
 void WritePipeline::YieldToNewerWrites() {
   yields_after_ = gateway_.TakeView()->applied_ts();
-  let_go_before_yielding_ = taken_ - turns_.size();
+  let_go_before_yielding_ = taken_;
+  for (Turn& turn : turns_) turn.given_up = true;
 }
 
 Task<> WritePipeline::Drain() {
@@ -134,12 +141,9 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
 
   const auto answer = turn.Awaited(submission.answer.future());
   turn.MarkPrepared(prepared_at);
-  if (!prepared.ok()) {
+  if (auto known = KnownVerdict(proposal, prepared, gateway_)) {
     Release();
-    // A write that has already committed needs no room.
-    if (const auto receipt = EarlierReceipt(submission.proposal, *gateway_.TakeView()))
-      co_return *receipt;
-    co_return prepared.error();
+    co_return *std::move(known);
   }
   turn.submission = std::move(submission);
   Release();
@@ -189,7 +193,10 @@ Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold, Insta
 
 void WritePipeline::Release() {
   while (!turns_.empty() && turns_.front().prepared) {
-    if (std::optional<Submission>& submission = turns_.front().submission) {
+    std::optional<Submission>& submission = turns_.front().submission;
+    if (submission && turns_.front().given_up) {
+      submission->answer.Set(GivenUp());
+    } else if (submission) {
       submission->deadline = turns_.front().Deadline();
       auto* commit = std::get_if<Commit>(&submission->proposal.command);
       if (yields_after_ && commit != nullptr) {

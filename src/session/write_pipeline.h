@@ -45,6 +45,7 @@ class WritePipeline {
 
   void Abandon() { client_wait_->gave_up = true; }
   void AbandonIfLeaderIsLost() { client_wait_->closed_at = Now(); }
+  // Refuses the commands that are still being prepared.
   // Until the client is known to wait, a commit that leaves is refused if its keys have been
   // written since now, as the client may have done after a timeout.
   void YieldToNewerWrites();
@@ -82,6 +83,7 @@ class WritePipeline {
     Duration allowed{};
     Instant began = Instant::max();  // When the writes before it had been let go.
     bool prepared = false;
+    bool given_up = false;
     std::optional<Submission> submission;  // Unset if preparing it failed.
   };
 

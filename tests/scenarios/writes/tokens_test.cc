@@ -49,6 +49,17 @@ TEST(Token, SettlesACopyWithALaterDeadlineThatNeverArrived) {
   EXPECT_EQ(settled->ts, first);
 }
 
+TEST(Token, GivesItsReceiptOnAStoreThatIsTooSlowForAVerdict) {
+  TestCluster cluster({.nodes = 1, .settings = {.lease = 8s}, .node = {.trust_clock = false}});
+  Commit commit = Increment("n", "token");
+  commit.not_after = cluster.leader().Now() + 1min;
+  TestNode& node = cluster.leader();
+  cluster.store().SetDelay(node.name(), 1300ms);
+  ASSERT_EQ(Outcome(node.Submit(commit)), "UNKNOWN");
+  cluster.RunFor(3s);
+  EXPECT_EQ(Outcome(node.Submit(commit)), "OK");
+}
+
 TEST(Deadline, HoldsForAWriteThatWaitsThroughAFailover) {
   TestCluster cluster;
   TestNode& follower = cluster.follower();
