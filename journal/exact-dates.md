@@ -43,6 +43,7 @@ The records, their listed dates, every `Date` header and all later readings are 
 - That was blamed for 3 refusals in an audit, until another audit had 5. Those dates were long past the retention. The horizon lay in a disputed line, all earlier lines were forgotten, and the timeline gave `ERR` in place of `TOOOLD`.
 - A record's listed date was taken to precede its acknowledgement. A simulated record was listed a second after it, and a date lacked its write (1 seed in 3,000). The earliest date of any later record now caps it.
 - A wall clock that leapt 34 s between a close and its confirmation passed for a slow store (1 seed in 3,000).
+- For a disputed date, the timeline's estimate of what to wait for was taken for its answer, which was 2.8 s too new (1 seed in about 10,000).
 - Only verdicts that change rows were dated, though others also give out timestamps (8 seeds in 3,000).
 
 ## What it costs

@@ -143,7 +143,9 @@ Result<Timestamp> Calendar::AtDate(Timestamp date, const Timeline& timeline, Tim
   const bool all_lined =
       next != lines.end() && next == hidden && (next != lines.begin() || next->from <= horizon);
   if (!all_lined) {
-    ASSIGN_OR_RETURN(ts, timeline.AtDate(date, dated_ts));
+    // Before a later line the date is past, and a mere estimate would be taken for the answer.
+    ASSIGN_OR_RETURN(ts,
+                     timeline.AtDate(date, hidden == lines.end() ? dated_ts : Timestamp::Max()));
   }
   if (hidden != lines.end()) {
     if (hidden->DateOf(hidden->from) - hidden->doubt < date) return Undated();

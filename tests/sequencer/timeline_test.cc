@@ -198,6 +198,15 @@ TEST(Timeline, KeepsRefusingDatesThatDriftTookPastTheLimit) {
   EXPECT_TRUE(timeline.AtDate(kStart + 40s, timeline.dated_ts()).Is(ErrorCode::kInvalid));
 }
 
+TEST(Calendar, TakesNoEstimateForTheAnswerToADisputedDate) {
+  Timeline timeline;
+  timeline.Add({kStart, kStart + 2s, {3s, 3s}});
+  Calendar calendar;
+  calendar.Add({.first = kStart, .last = kStart + 1900ms, .disputed = true});
+  calendar.Add({kStart + 2s, kStart + 2s, 3s, 3s});
+  EXPECT_EQ(*calendar.AtDate(kStart + 4s, timeline, {}, kStart + 2s), kStart + 1s);
+}
+
 // The commit follows a pause of 20 s, in which its leader's clock may have gained 1%.
 TEST(Dater, AllowsForDriftBeforeAnInheritedBatch) {
   Timeline timeline{.spans = {{.until = kStart}}};
