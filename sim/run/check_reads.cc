@@ -53,6 +53,7 @@ class ReadChecker {
     // The latest that the node can have taken the time to be. A state lasts until the next lands.
     const auto hold = history_.holds.find(ts);
     const Timestamp clock = (hold == history_.holds.end() ? ts : hold->second) + age;
+    if (hold != history_.holds.end()) CheckHold(ts, hold->second - ts);
     // What the clock gained is no time, and to count it would make the read too young. Between
     // steps it gains by slews alone.
     const auto step = history_.steps.upper_bound(ts);
@@ -78,6 +79,13 @@ class ReadChecker {
     Expect(in_time, "a read by age is at most 5 s older than that");
     Expect(ts >= truth_.LowerBound(fresh - WithDrift(age)),
            "a read by age is at most 5 s older than that, in true time");
+  }
+
+  // The log says that the batch after `ts` took this long to take effect.
+  void CheckHold(Timestamp ts, Duration time) {
+    const std::optional<WorldTime> before = truth_.LastMomentAtOrBefore(ts + 1us);
+    Expect(!before || truth_.LowerBound(*before + time * 97 / 100) <= ts,
+           "an age leaves out a late write only while no client had seen it");
   }
 
   Duration MostGained(Timestamp from, Timestamp until) const {

@@ -137,7 +137,9 @@ TEST_F(Ages, DatesBetweenTwoStepsStayReadable) {
   const When between = When::Date(cluster_.leader().Now());
   cluster_.RunFor(5s);
   const When skipped = When::Date(cluster_.leader().Now() + 2s);
-  for (int i = 0; i < 40; ++i) StepAllClocks(5s);
+  StepAllClocks(5s);
+  cluster_.Put("k", "after");
+  for (int i = 1; i < 40; ++i) StepAllClocks(5s);
   cluster_.Cycle();
   RestartAll(cluster_);
   EXPECT_EQ(cluster_.follower().Get("k", between), "between");
