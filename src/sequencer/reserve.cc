@@ -36,6 +36,7 @@ constexpr Slot kCrumbsDueFromSlot{512};
 constexpr size_t kRecordsForACrumb = 4;
 // So they are made several at a time, to be well ahead of a log that has four records in flight.
 constexpr size_t kCrumbsAtOnce = 8;
+constexpr size_t kHurriedCrumbs = 32;
 constexpr size_t kCrumbsForARecord = 4;
 constexpr size_t kCrumbsForAJob = 16;
 
@@ -225,7 +226,7 @@ Task<> Reserve::KeepWhole() {
     if (!listed_) {
       done = co_await filler_.List();
     } else if (filler_.bytes() < wanted && (hurried_ || filler_.crumbs() >= WantedCrumbs())) {
-      done = co_await Grow(wanted - filler_.bytes());
+      done = co_await Grow(wanted - filler_.bytes(), hurried_);
     } else if (filler_.crumbs() < WantedCrumbs()) {
       done = co_await filler_.AddCrumbs(std::min(kCrumbsAtOnce, WantedCrumbs() - filler_.crumbs()));
     } else if (filler_.bytes() < wanted + sought_bytes_) {
@@ -329,17 +330,29 @@ Task<> Reserve::MeasureBesideJob() {
 
 Task<Result<bool>> Reserve::TakeRoom() {
   CO_RETURN_IF_ERROR(co_await filler_.List());
+  // With no room beyond the reserve, the first write would fill the store again.
+  const auto wanted = [this] { return shares().all() + shares().log / 2; };
   // Only the first piece is paced. While nothing has been freed it is tried again and again.
   Lane lane = Lane::kBulk;
-  // With no room beyond the reserve, the first write would fill the store again.
+  // Writes are refused until this ends, so once one object has fitted, several go at a time.
+  size_t crumbs = 1;
+  bool tight = false;
   for (const uint64_t shortages = shortages_;
-       filler_.crumbs() < WantedCrumbs() || filler_.bytes() < shares().all() + shares().log / 2;) {
+       filler_.crumbs() < WantedCrumbs() || filler_.bytes() < wanted();) {
     // It must not take back what the log has just been given.
     if (shortages != shortages_) co_return false;
-    const Status added =
-        co_await (filler_.crumbs() < WantedCrumbs()
-                      ? filler_.AddCrumbs(1)
-                      : filler_.Add(PieceBytes(), std::exchange(lane, Lane::kClient), background_));
+    Status added = kOk;
+    if (filler_.crumbs() < WantedCrumbs()) {
+      added = co_await filler_.AddCrumbs(std::min(crumbs, WantedCrumbs() - filler_.crumbs()));
+      crumbs = std::min(2 * crumbs, kHurriedCrumbs);
+    } else if (lane == Lane::kBulk || tight) {
+      added = co_await filler_.Add(PieceBytes(), std::exchange(lane, Lane::kClient), background_);
+    } else {
+      added = co_await Grow(wanted() - filler_.bytes(), /*hurried=*/true);
+      // One piece may fit where several did not.
+      tight = added.Is(ErrorCode::kFull);
+      if (tight) continue;
+    }
     if (added.Is(ErrorCode::kFull)) co_return false;
     CO_RETURN_IF_ERROR(added);
   }
@@ -347,11 +360,11 @@ Task<Result<bool>> Reserve::TakeRoom() {
   co_return true;
 }
 
-Task<Status> Reserve::Grow(uint64_t missing) {
+Task<Status> Reserve::Grow(uint64_t missing, bool hurried) {
   const uint64_t piece = PieceBytes();
-  const Lane lane = hurried_ ? Lane::kClient : Lane::kBulk;
+  const Lane lane = hurried ? Lane::kClient : Lane::kBulk;
   const size_t most =
-      std::clamp<size_t>(kHurriedTime / piece_time_, 1, hurried_ ? kHurriedUploads : 1);
+      std::clamp<size_t>(kHurriedTime / piece_time_, 1, hurried ? kHurriedUploads : 1);
   const Instant began = Now();
   TaskScope scope;
   std::vector<Future<Status>> uploads;

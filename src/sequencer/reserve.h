@@ -80,7 +80,7 @@ class Reserve {
   // Takes what room there is, and says whether that was enough for writes to go on.
   Task<Result<bool>> TakeRoom();
   // Adds some of what is missing.
-  Task<Status> Grow(uint64_t missing);
+  Task<Status> Grow(uint64_t missing, bool hurried);
   uint64_t PieceBytes() const;
 
   const ViewCell& views_;

@@ -341,6 +341,22 @@ TEST(AmpleStore, TakesNoMoreCommitsWhileItsCrumbsAreHeldUp) {
   for (int more = 0; more < 600; ++more) cluster.Put("k", "v");
 }
 
+TEST(StoreThatAnotherProgramFilled, TakesWritesSoonAfterItHasRoomThoughItsCrumbsAreSpent) {
+  TestCluster cluster;
+  SimStore& store = cluster.store();
+  for (int record = 0; record < 600; ++record) cluster.Put("k", "v");
+  cluster.RunFor(5s);
+  store.SetCapacity(1);
+  cluster.RunFor(500ms);
+  for (const std::string& name : store.Names("reserve/")) store.Remove(name);
+  store.conditions().least_latency = store.conditions().most_latency = 25ms;
+  store.SetCapacity(kCapacity);
+  cluster.RunFor(500ms);
+  ASSERT_TRUE(cluster.leader().view()->state->store_full);
+  cluster.RunFor(2500ms);
+  EXPECT_EQ(Outcome(cluster.leader().Submit(Write(OpKind::kPut, "k", "later"))), "OK");
+}
+
 INSTANTIATE_TEST_SUITE_P(All, FullStore,
                          testing::Values(Shape{"SmallRows", 500, 1000},
                                          Shape{"BulkyCommits", 2 * kKiB, 1000},
