@@ -10,7 +10,8 @@ A model-made review made both fail at will, with 100 ms between the node and its
 The harness took a node for ready once it answered `NOW`. A new leader answers that before its first record has landed. So one test found
 no record to wait for, and the other stalled the store before any write could be sent, and rightly got `NOLEADER`.
 
-`Node.wait_until_ready` in `tests/e2e/harness.py` now also waits until a leader has had a record confirmed. Committing a write instead would
+`Node.wait_until_ready` in `tests/e2e/harness.py` now also waits for a new store's first record. The first attempt waited for each new leader's,
+which would have kept tests of crashes from reading before it. Committing a write instead would
 have changed the data and the counters that other tests check.
 
 Two related faults of the harness were mended with it:

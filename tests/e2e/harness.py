@@ -134,13 +134,13 @@ class Node(LocalNode):
             self.wait_until_ready()
 
     def wait_until_ready(self):
-        """Until it serves fresh reads and, if it leads, has had a record confirmed."""
+        """Until it serves fresh reads and, in a new store, has applied the first record. After a
+        restart or a failover it waits for no record, so that tests can read before one."""
 
         def ready():
             assert self.process.poll() is None, f"{self.name} exited:\n{self.log()}"
             self.call("NOW")
-            info = self.info()
-            return info["varve_role"] == "follower" or info["varve_log_records"] > 0
+            return self.info().get("varve_reigns") != ""
 
         wait_until(ready, f"{self.name} to be ready")
 
