@@ -25,6 +25,12 @@ void CheckOutcome(History& history, const Write& write) {
 // Whether the cluster's clock would be near the deadline by `when`, had it lost no time. A leader
 // allows for a second of the store's, and for another by which its clock may be behind.
 bool WouldBeDue(const History& history, Timestamp deadline, WorldTime when) {
+  const auto had_begun = [&](const StoppedClock& freeze) { return freeze.from < when; };
+  const auto is_wrong = [](const auto& error) { return error.second != 0s; };
+  if (std::ranges::none_of(history.stopped_clocks, had_begun) &&
+      std::ranges::none_of(history.worst_wall_errors, is_wrong)) {
+    return false;
+  }
   const auto shows_due = [&](const ClockSighting& seen) {
     const auto since = std::chrono::ceil<Duration>(when - seen.when);
     return since >= 0s && seen.clock + since + 2 * kClockTolerance >= deadline;

@@ -536,6 +536,16 @@ def test_a_write_that_timed_out_quickly_does_not_land_on_a_newer_one(
         raise OverwrittenError
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="it looks like a timeout")
+def test_an_upload_that_is_half_closed_a_moment_later_is_served(start_cluster, connect):
+    [node] = start_cluster(nodes=1, lease="10s", store_delay="400ms").nodes
+    wire = connect(node)
+    wire.send(frame("SET", "k", bytes(8192)))
+    time.sleep(0.2)
+    wire.socket.shutdown(socket.SHUT_WR)
+    assert wire.read() == "OK"
+
+
 def test_a_pause_casts_no_doubt_on_a_connection_that_has_since_been_heard_from(lone, connect):
     idle, talking = connect(lone), connect(lone)
     assert idle("PING") == "PONG"
