@@ -11,6 +11,9 @@ from harness import varve, wait_until
 from make_release_data import fingerprint
 from release_data import DATA, Release, rows_at
 
+# The releases whose log a later one must close.
+MIGRATED = ("0.1.0", "0.1.0-c7f69b5", "0.2.0")
+
 
 @pytest.fixture(params=sorted(path.name for path in DATA.iterdir()))
 def release(request, tmp_path):
@@ -69,7 +72,8 @@ def test_writes_that_no_record_confirms_are_kept(release, start_cluster):
         assert set(map(tuple, rows_at(node, "LATEST"))) >= acknowledged
 
     wait_until(lambda: cluster.checkpoint() and not last.exists(), "the old log to be collected")
-    assert last.with_name(f"{int(last.name, 16) + 1:016x}").exists(), "the leader's next slot"
+    if release.directory.name in MIGRATED:
+        assert last.with_name(f"{int(last.name, 16) + 1:016x}").exists(), "the leader's next slot"
     for node in cluster.nodes:
         node.kill()
     varve("verify", "--store", store)
@@ -103,6 +107,7 @@ def format_version(path):
     return path.read_bytes()[5]
 
 
+@pytest.mark.parametrize("release", MIGRATED, indirect=True)
 def test_first_leader_marks_the_store_for_earlier_releases_to_refuse(release, start_cluster):
     """They refuse version 3: a starting node in the newest root, and others in the log."""
     store = release / "store"
