@@ -4,6 +4,7 @@ import json
 import time
 
 import pytest
+from harness import STEADY_LEASE
 
 # Enough that half of them outweigh the 10,000 by which two starts on S3 can differ.
 READS = 50_000
@@ -12,7 +13,8 @@ READS = 50_000
 def allocations(start_cluster, connect, monkeypatch, command, reads, seconds=0):
     """All that one node makes in its life, and how long it was read from: at least `seconds`."""
     monkeypatch.setenv("MALLOC_CONF", "stats_print:true,stats_print_opts:Jgablx")
-    cluster = start_cluster(nodes=1, trust_clock=True)  # A round trip does allocate.
+    # A round trip does allocate, and a read makes one whenever the lease has lapsed.
+    cluster = start_cluster(nodes=1, trust_clock=True, lease=STEADY_LEASE)
     monkeypatch.delenv("MALLOC_CONF")
     node = cluster.nodes[0]
     db = connect(node)

@@ -4,6 +4,7 @@ import socket
 import time
 
 import pytest
+from harness import PATIENCE
 from rig.resp import Failure, frame
 
 MIB = 1 << 20
@@ -68,6 +69,8 @@ def test_a_pipeline_of_over_64_mib_may_be_sent_before_reading(start_node, connec
 def test_a_pipeline_that_cannot_be_held_is_answered_and_not_cut_off(start_node, connect):
     db, value = connect(start_node(client_buffers="16MiB")), bytes(10_000)
     steps = [["MULTI"], ("INCR", "n"), ("ECHO", value), ("INCR", "n"), ["EXEC"]]
+    # One send lasts for hundreds of commits in a row.
+    db.socket.settimeout(5 * PATIENCE)
     replies = db.pipeline(*steps * 5000)
     applied = [reply for reply in replies[4::5] if not isinstance(reply, Failure)]
     assert replies[4] == [1, value, 2]
