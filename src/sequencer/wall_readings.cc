@@ -107,8 +107,8 @@ void WallReadings::Confirm(WallReading now) {
 }
 
 void WallReadings::HearStore(Timestamp date, Duration resolution, WallReading now) {
-  const Timestamp asked =
-      unconfirmed_.empty() ? now.date - kClockTolerance : unconfirmed_.front().date;
+  if (unconfirmed_.empty()) return;  // Such a date may be from before a freeze.
+  const Timestamp asked = unconfirmed_.front().date;
   const Duration tolerance = Tolerance(Elapsed(last_.at, now.at));
   if (date > now.date + tolerance || date + resolution < asked - tolerance) Dispute(now.at);
 }

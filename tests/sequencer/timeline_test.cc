@@ -12,6 +12,7 @@
 #include "base/limits.h"
 #include "layers/format2.h"
 #include "sequencer/dater.h"
+#include "sequencer/wall_readings.h"
 
 namespace varve {
 namespace {
@@ -205,6 +206,15 @@ TEST(Calendar, TakesNoEstimateForTheAnswerToADisputedDate) {
   calendar.Add({.first = kStart, .last = kStart + 1900ms, .disputed = true});
   calendar.Add({kStart + 2s, kStart + 2s, 3s, 3s});
   EXPECT_EQ(*calendar.AtDate(kStart + 4s, timeline, {}, kStart + 2s), kStart + 1s);
+}
+
+TEST(WallReadings, AreNotDisputedByADateFromBeforeTheElection) {
+  const WallReading now{kStart, Instant{} + 1h};
+  WallReadings readings({}, now);
+  readings.HearStore(kStart - 3s, kClockGrain, now);
+  EXPECT_TRUE(readings.Close(kStart, kStart, now));
+  readings.HearStore(kStart - 3s, kClockGrain, now);
+  EXPECT_FALSE(readings.Close(kStart + 1us, kStart + 1us, now));
 }
 
 // The commit follows a pause of 20 s, in which its leader's clock may have gained 1%.
