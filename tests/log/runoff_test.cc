@@ -4,6 +4,7 @@
 #include <set>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/world/sandbox.h"
 
@@ -58,12 +59,14 @@ TEST_F(RunoffTest, OutlivesLatchesThatWereDestroyedAsTheyWereRaised) {
   EXPECT_EQ(Stand(3), "2");
 }
 
-TEST_F(RunoffTest, NamesTheWayOutOnceEveryRoundWasCutShort) {
+// See journal/bugs/rounds-run-out.md.
+TEST_F(RunoffTest, OpenBugChoosesNothingOnceEveryRoundWasCutShort) {
   for (const Round& round : rounds_) {
     const SimStore::Trap trap(objects_, {StoreOp::kCreate, LatchName(round.pledge)}, Fate::kFail);
     ASSERT_THAT(Stand(2), testing::HasSubstr("did not answer"));
   }
   EXPECT_THAT(Stand(2), testing::HasSubstr("--store-is-whole"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Stand(2), "2"), "cut short");
 }
 
 Task<> Insist(Runoff runoff, int64_t number, std::set<int64_t>& chosen) {

@@ -13,6 +13,7 @@ import pytest
 import redis
 from harness import varve, wait_until
 from minio_server import BUCKET, running_minio
+from rig.processes import wait_for
 from small_disk import mounted_tmpfs
 
 STORE = f"s3://{BUCKET}/db"
@@ -35,6 +36,9 @@ class Drives:
 
     def _run(self, script):
         subprocess.run([*self.enter, "sh", "-c", f'cd "$0" && {script}', self._home], check=True)
+
+    def replace(self, drive):
+        self._run(f"mount -t tmpfs tmpfs drive{drive}")
 
     @contextlib.contextmanager
     def away(self, *drives):
@@ -154,3 +158,20 @@ def test_no_write_is_lost_under_load_and_failovers(pool, start_cluster):
         assert wait_until(lambda keys=keys: newcomer.call("MGET", *keys)) == [b"kept"] * len(keys)
     newcomer.stop()
     varve("verify", "--store", STORE)
+
+
+@pytest.mark.xfail(raises=TimeoutError, reason="MinIO deletes the last copy as dangling")
+def test_writes_outlive_the_replacement_of_another_drive(pool, start_cluster, tmp_path):
+    drives = pool(3, parity=1)
+    cluster = start_cluster(1, store=STORE)
+    cluster.checkpoint()
+    with drives.away(0):
+        wait_until(lambda: cluster.nodes[0].call("PUT", "key", "kept"))
+        cluster.nodes[0].kill()
+        time.sleep(NOTICE_SECONDS)
+    drives.replace(1)
+    wait_for(lambda: "is finished" in (tmp_path / "minio.log").read_text(), seconds=40)
+    newcomer = cluster.add_node(wait=False)
+    if not wait_for(lambda: "leads epoch" in newcomer.log(), seconds=10):
+        raise TimeoutError("no node leads")
+    assert wait_until(lambda: newcomer.call("MGET", "key")) == [b"kept"]
