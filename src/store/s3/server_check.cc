@@ -24,30 +24,22 @@ Task<int> QuorumAt(S3Channel& channel, std::string path) {
 
 // A create that is cut short stays on the drives that it had reached. If those are enough for a
 // read but not for a write, the object comes and goes, and whoever finds it takes it for durable.
-Task<Status> CheckQuorums(S3Channel& channel) {
-  const int to_write = co_await QuorumAt(channel, "/minio/health/cluster");
+Task<Status> CheckQuorums(S3Channel& channel, int to_write) {
   const int to_read = co_await QuorumAt(channel, "/minio/health/cluster/read");
   if (to_read == 0 || to_read >= to_write) co_return kOk;
   co_return MakeError(
       ErrorCode::kInvalid,
       "MinIO writes to at least {} drives but reads from {}, so it can show an object that it has "
-      "not kept, which loses acknowledged writes. Give it parity on fewer than half of its drives, "
-      "with MINIO_STORAGE_CLASS_STANDARD=EC:{} and MINIO_STORAGE_CLASS_OPTIMIZE=capacity",
-      to_write, to_read, to_read - 1);
+      "not kept, which loses acknowledged writes. {}, with MINIO_STORAGE_CLASS_STANDARD=EC:{} and "
+      "MINIO_STORAGE_CLASS_OPTIMIZE=capacity",
+      to_write, to_read,
+      to_read > 1 ? "Give it parity on fewer than half of its drives"
+                  : "Two drives have no parity to spare, so move the store to three or more",
+      std::max(to_read - 1, 1));
 }
 
 nlohmann::json FieldOf(const nlohmann::json& object, const char* name) {
   return object.contains(name) ? object[name] : nlohmann::json();
-}
-
-// MinIO's account of its drives, which it gives only to a key with admin:StorageInfo.
-Task<nlohmann::json> AskForDrives(S3Channel& channel) {
-  const S3Request request{.method = "GET", .server_path = "/minio/admin/v3/storageinfo"};
-  const S3Answer answer = co_await channel.Call(request);
-  if (!answer.ok()) std::ignore = channel.TakeRefusal();
-  const auto account =
-      nlohmann::json::parse(answer.http.body.view(), nullptr, /*allow_exceptions=*/false);
-  co_return FieldOf(account, "Disks");
 }
 
 // A create syncs only the servers of its own erasure set. So it vouches for an object that was
@@ -57,7 +49,7 @@ Status CheckSets(const nlohmann::json& drives) {
   for (const nlohmann::json& drive : drives) {
     // A URL, or on a single server a path.
     const std::vector<std::string> parts = absl::StrSplit(FieldOf(drive, "endpoint").dump(), '/');
-    if (FieldOf(drive, "state") != "ok" || parts.size() < 3 || !parts[1].empty()) return kOk;
+    if (parts.size() < 3 || !parts[1].empty()) return kOk;
     servers[FieldOf(drive, "set_index")].insert(parts[2]);
   }
   const auto is_like_first = [&](const auto& set) { return set.second == servers.begin()->second; };
@@ -82,6 +74,29 @@ Task<Status> CheckEmptyStoreIsWhole(S3Channel& channel, nlohmann::json drives) {
                       "the store looks empty, but {} of MinIO's drives are away, which can hide "
                       "all that it holds. Bring them back, and try again",
                       away);
+}
+
+// A lone drive needs no account, since it is one set and is not away. Nor can one be demanded of a
+// server that names no quorum, which need not be MinIO.
+Task<Status> CheckDrives(S3Channel& channel) {
+  const int to_write = co_await QuorumAt(channel, "/minio/health/cluster");
+  CO_RETURN_IF_ERROR(co_await CheckQuorums(channel, to_write));
+  const S3Request request{.method = "GET", .server_path = "/minio/admin/v3/storageinfo"};
+  const S3Answer answer = co_await channel.Call(request);
+  if (!answer.ok()) std::ignore = channel.TakeRefusal();
+  const nlohmann::json drives = FieldOf(
+      nlohmann::json::parse(answer.http.body.view(), nullptr, /*allow_exceptions=*/false), "Disks");
+  if (drives.empty() && to_write > 1) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "MinIO has several drives but did not list them, so Varve cannot tell "
+                        "whether they keep acknowledged writes. {}",
+                        answer.passing()
+                            ? "Check that its servers are up"
+                            : "Allow the key admin:StorageInfo, and let any proxy pass "
+                              "/minio/admin/v3/storageinfo");
+  }
+  CO_RETURN_IF_ERROR(CheckSets(drives));
+  co_return co_await CheckEmptyStoreIsWhole(channel, drives);
 }
 
 Status CheckSyncs(const S3Settings& settings, ServerKind kind) {
@@ -127,15 +142,10 @@ Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind) {
   TaskScope scope;
   const std::array looks{Start(scope, LookAtOldObjects(channel, ObjectKind::kTable)),
                          Start(scope, LookAtOldObjects(channel, ObjectKind::kBlob))};
-  const Status quorums = MayBeMinio(kind) ? co_await CheckQuorums(channel) : kOk;
   // A look that fails shows no rule, and the next trial looks again.
   for (const Future<Status>& look : looks) std::ignore = co_await look;
-  CO_RETURN_IF_ERROR(quorums);
-  if (MayBeMinio(kind)) {
-    const nlohmann::json drives = co_await AskForDrives(channel);
-    CO_RETURN_IF_ERROR(CheckSets(drives));
-    CO_RETURN_IF_ERROR(co_await CheckEmptyStoreIsWhole(channel, drives));
-  }
+  // The looks have corrected the channel's clock, which MinIO's own API cannot.
+  if (MayBeMinio(kind)) CO_RETURN_IF_ERROR(co_await CheckDrives(channel));
   co_return channel.expiry().Check(Now());
 }
 

@@ -1,0 +1,76 @@
+"""The trial of a MinIO with several drives, which are safe only in some layouts."""
+
+import json
+import os
+import subprocess
+import uuid
+from xml.etree import ElementTree
+
+import pytest
+from harness import varve, wait_until
+from minio_server import BUCKET, running_minio
+
+
+def minio_on_drives(directory, count):
+    for drive in range(1, count + 1):
+        (directory / f"d{drive}" / BUCKET).mkdir(parents=True)
+    return running_minio(directory, f"d{{1...{count}}}")
+
+
+def complaint(**variables):
+    store = f"s3://{BUCKET}/{uuid.uuid4().hex}"
+    return varve("init", "--store", store, check=False, env=os.environ | variables).stderr
+
+
+def key_allowed(*admin_actions):
+    """The variables of a new key for the buckets, or None while MinIO is starting."""
+    allowed = [{"Effect": "Allow", "Action": "s3:*", "Resource": "arn:aws:s3:::*"}]
+    allowed += [{"Effect": "Allow", "Action": action} for action in admin_actions]
+    policy = json.dumps({"Version": "2012-10-17", "Statement": allowed})
+    root = "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format_map(os.environ)
+    command = ["curl", "-sf", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:sts", "-u", root]
+    form = ["-d", "Action=AssumeRole&Version=2011-06-15", "--data-urlencode", f"Policy={policy}"]
+    asked = subprocess.run(
+        [*command, *form, os.environ["AWS_ENDPOINT_URL"]], capture_output=True, check=False
+    )
+    if asked.returncode != 0:
+        return None
+    key = ElementTree.fromstring(asked.stdout)
+    return {
+        "AWS_ACCESS_KEY_ID": key.findtext(".//{*}AccessKeyId"),
+        "AWS_SECRET_ACCESS_KEY": key.findtext(".//{*}SecretAccessKey"),
+        "AWS_SESSION_TOKEN": key.findtext(".//{*}SessionToken"),
+    }
+
+
+def test_several_drives_need_a_key_that_may_list_them(tmp_path):
+    with minio_on_drives(tmp_path, 3):
+        key = wait_until(key_allowed, "a key")
+        # MinIO gives its quorums only once it has read its settings.
+        wait_until(lambda: "admin:StorageInfo" in complaint(**key), "a refusal")
+        assert complaint(**key_allowed("admin:StorageInfo")) == ""
+
+
+def test_one_drive_needs_no_such_key(minio):
+    assert complaint(**wait_until(key_allowed, "a key")) == ""
+
+
+@pytest.mark.parametrize(("sets", "refused"), [(["abc", "def"], True), (["abc", "abc"], False)])
+def test_erasure_sets_are_judged_while_a_server_is_away(minio, proxy, sets, refused):
+    drives = [
+        {
+            "endpoint": f"http://{server}:9000/drive{index}",
+            "state": "offline" if server == "c" else "ok",
+            "set_index": index,
+        }
+        for index, servers in enumerate(sets)
+        for server in servers
+    ]
+    proxy.answer("GET", "/storageinfo", 200, json.dumps({"Disks": drives}).encode())
+    assert ("erasure sets" if refused else "drives are away") in complaint()
+
+
+def test_two_drives_are_not_told_to_give_up_their_parity(tmp_path):
+    with minio_on_drives(tmp_path, 2):
+        advice = wait_until(complaint, "a refusal")
+    assert "three or more, with MINIO_STORAGE_CLASS_STANDARD=EC:1" in advice
