@@ -81,6 +81,27 @@ def test_a_proof_for_one_nodes_address_is_of_no_use_at_another(nodes):
             assert "not the node that advertises" in status_page(live)["nodes"][1]["error"]
 
 
+def test_a_twin_of_a_client_logs_in_through_no_forwarder(nodes):
+    live, gone = nodes
+    with varve.connect(gone.address, password=PASSWORD) as db:
+        twin = db._session._router.twin()
+    gone.stop()
+    forwarder = delayed((LOOPBACK, gone.port), (LOOPBACK, live.port), lambda: 0)
+    refused = pytest.raises(varve.UnavailableError, match="not the node that advertises")
+    with contextlib.closing(twin), forwarder, refused:
+        twin.start()
+
+
+@pytest.mark.xfail(strict=True, raises=varve.UnavailableError, reason="it looks like a forwarder")
+def test_a_running_client_follows_a_node_that_advertises_another_name(start_cluster, password_file):
+    options = {"password_file": password_file, "client_options": {"password": PASSWORD}}
+    [node] = start_cluster(1, **options).nodes
+    with varve.connect(node.address, password=PASSWORD, patience=2) as db:
+        node.options["advertise"] = "localhost"
+        node.restart()
+        assert db.now() > 0
+
+
 def test_a_challenge_is_good_for_one_proof(nodes, connect):
     db = connect(nodes[0])
 

@@ -43,7 +43,11 @@ class Router:
     """Stays with one node for as long as it answers. Any thread may use it."""
 
     def __init__(
-        self, addresses: Sequence[str], access: Access, identity: Identity | None = None
+        self,
+        addresses: Sequence[str],
+        access: Access,
+        identity: Identity | None = None,
+        advertised: Sequence[str] = (),
     ) -> None:
         self._access = access
         self._identity = identity or Identity()
@@ -51,6 +55,8 @@ class Router:
         self._make_lock()
         in_child(self, Router._make_lock)
         self._links = {address: Link(address, access, self._identity) for address in addresses}
+        for address in advertised:
+            self._links[address].advertised = True
         self._left_out_since: dict[str, float] = {}
         self._current = self._links[addresses[0]]
         self._next_discovery = 0.0
@@ -165,7 +171,9 @@ class Router:
 
     def twin(self) -> "Router":
         """Another way to the same cluster, which stays open when this one is closed."""
-        return Router([self._current.address, *self._links.copy()], self._access, self._identity)
+        links = self._links.copy()
+        advertised = [address for address, link in links.items() if link.advertised]
+        return Router([self._current.address, *links], self._access, self._identity, advertised)
 
     def close(self) -> None:
         with self._lock:
