@@ -99,7 +99,8 @@ class OwnedStore::Claim {
       self->chain_.OnStored(*record);
       looks = self->LookForEach(scope, earlier);
     }
-    if (created.ok() && (record || root) && self->store_.may_misplace()) {
+    // A record is followed by the write of its mark.
+    if (created.ok() && root && self->store_.may_misplace()) {
       looks.push_back(Start(scope, self->CheckDiskTakesWrites()));
     }
     if (owned.ok() && (check_after || answered_at >= checked_at + kSuspectDelay)) {
@@ -144,10 +145,7 @@ class OwnedStore::Claim {
 
   // MinIO's sync reports no failure. But a disk whose journal has failed takes no later write.
   Task<Status> CheckDiskTakesWrites() {
-    // Writes of one name wait for each other.
-    constexpr unsigned kNames = 16;
-    const std::string name = fmt::format("probes/sync-{}", disk_checks_++ % kNames);
-    const Result<Copies> written = co_await store_.Overwrite(name, Bytes("."));
+    const Result<Copies> written = co_await store_.Overwrite("probes/sync", Bytes("."));
     if (!written.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(written);
     co_return kOk;
   }
@@ -243,7 +241,6 @@ class OwnedStore::Claim {
   std::atomic<Instant> read_at_ = kLongAgo;
   std::atomic<Duration> check_time_{};
   std::atomic<int> creates_ = 0;  // Under way.
-  std::atomic<unsigned> disk_checks_ = 0;
   std::mutex mutex_;
   Noted noted_;
   RecordChain chain_;
