@@ -98,8 +98,9 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       OrPlace(PastEarlyDeadline("too late", write)),
       {Code::kUnavailable, "simulated store", kReader, {kDataFailed}},
       {Code::kUnavailable, "simulated store", kWriter, {kDataFailed, kLeaderDataFailed}},
-      // The store has hidden the object, or the root of the checkpoint that replaced it.
-      {Code::kUnavailable, "drives are away", kReader, {kDataFailed, kLogFaulty}},
+      {Code::kUnavailable, "drives are away", kReader, {kDataFailed}},
+      // The store has hidden the root of the checkpoint that replaced the object.
+      {Code::kUnavailable, "drives are away", kReader, {kLogFaulty}, 0s, 0s, {kOutdated}},
       {Code::kUnavailable, "drives are away", kWriter, {kDataFailed, kLeaderDataFailed}},
       {Code::kUnavailable, "answer in time", kReader, fetch + lag, kRequestTimeout, 0s,
        fetch + List{kDataFailed}},

@@ -54,6 +54,10 @@ class StoreRecorder::Tap : public Store {
   }
 
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
+    // No request waits for these, so their faults excuse nothing.
+    const bool heals =
+        lane == Lane::kBulk && (name.starts_with(kLatchPrefix) || name.starts_with(kEpochPrefix));
+    if (heals) return store_->Exists(std::move(name), lane);
     return recorder_.Follow(
         {node_, name, recorder_.now(), recorder_.deployment_.store().Read(name)},
         store_->Exists(name, lane));

@@ -37,7 +37,8 @@ Campaign::Campaign(Store& store, ClusterId cluster, Roots& roots, Tailer& tailer
 
 Task<Result<Campaign::Outcome>> Campaign::Run() {
   const Epoch newest = tailer_.next().epoch;
-  const bool finishes = end_ && !started_ && newest == end_->epoch && runoff_ && runoff_->holds_round();
+  const bool finishes =
+      end_ && !started_ && newest == end_->epoch && runoff_ && runoff_->holds_round();
   if ((tailer_.tail().last_claim > epoch_.number && !finishes) ||
       (newest.number >= epoch_.number && newest != epoch_)) {
     co_return Outcome::kLost;
@@ -219,7 +220,13 @@ Task<Result<bool>> Campaign::ProveEnd(LogPosition end, std::optional<Latches> la
   }
   CO_RETURN_IF_ERROR(
       co_await MakeLatches(store_, cluster_, epoch_.number, kLatchesInAStart, made_));
-  if (entered) CO_RETURN_IF_ERROR(co_await *entered);
+  if (const Status in = entered ? co_await *entered : kOk; !in.ok()) {
+    // Every campaign may fail so for hours, and only a leader collects.
+    std::vector<std::string> names;
+    for (const Latch latch : std::exchange(made_, {})) names.push_back(LatchName(latch));
+    std::ignore = store_.Delete(std::move(names));
+    co_return in.error();
+  }
   co_return true;
 }
 
@@ -261,6 +268,10 @@ Task<Result<bool>> Campaign::Choose(Record own) {
 
 Task<Result<Campaign::Outcome>> Campaign::Begin(LogPosition end) {
   const Record start = OwnStart(end);
+  const Promise<Done> stored;
+  TaskScope scope;
+  const Future<Status> look =
+      Start(scope, LookOnce(stored.future(), GateOf(epoch_, start.latches)));
   if (!started_) {
     if (Now() < lease_over_at_) {
       REACHED("election.waited_for_lease");
@@ -271,23 +282,31 @@ Task<Result<Campaign::Outcome>> Campaign::Begin(LogPosition end) {
       if (!chosen_) co_return Outcome::kReadOn;
     }
     PAUSE_POINT("election.before_start");
-    CO_RETURN_IF_ERROR(co_await Create(NameOf(cluster_, start), SealRecord(cluster_, start)));
+    // No rival passes a chosen start over, so its look need not wait for the store's own checks.
+    CO_RETURN_IF_ERROR(co_await Create(NameOf(cluster_, start), SealRecord(cluster_, start),
+                                       runoff_ ? stored : Promise<Done>()));
     started_ = true;
     PAUSE_POINT("election.started");
   }
   if (!PLANTED_BUG("start_confirmed_behind_gate")) {
-    const Status open = co_await LookAtGate(store_, cluster_, GateOf(epoch_, start.latches));
+    stored.Set({});
+    const Status open = co_await look;
     if (open.Is(ErrorCode::kExists)) co_return Outcome::kLost;
     CO_RETURN_IF_ERROR(open);
   }
   co_return tailer_.ConfirmOwn(start) ? Outcome::kWon : Outcome::kReadOn;
 }
 
-Task<Status> Campaign::Create(std::string name, Bytes bytes) {
+Task<Status> Campaign::LookOnce(Future<Done> stored, GateId gate) {
+  co_await stored;
+  co_return co_await LookAtGate(store_, cluster_, gate);
+}
+
+Task<Status> Campaign::Create(std::string name, Bytes bytes, Promise<Done> stored) {
   const Instant began = Now();
   const Duration patience = runoff_ && runoff_->holds_round() ? 1s : 0s;
-  CO_RETURN_IF_ERROR(
-      co_await CreateExactly(store_, std::move(name), std::move(bytes), Lane::kLog, patience));
+  CO_RETURN_IF_ERROR(co_await CreateExactly(store_, std::move(name), std::move(bytes), Lane::kLog,
+                                            patience, std::move(stored)));
   pace_.Note(began);
   co_return kOk;
 }

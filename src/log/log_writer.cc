@@ -31,6 +31,12 @@ LogWriter::LogWriter(Store& store, ClusterId cluster, LogPosition first, Options
   if (!options_.latches) return;
   marks_.emplace(store, cluster, options_.latches->marks, 2 * options_.records_in_flight + 1,
                  [this] { return MakeRoom(0); });
+  std::vector<std::string> for_successor = {ClaimName(cluster, first.epoch.number),
+                                            StartName(cluster, first.epoch.number)};
+  for (const auto& [turnstile, pledge] : options_.latches->rounds) {
+    for_successor.insert(for_successor.end(), {LatchName(turnstile), LatchName(pledge)});
+  }
+  tasks_.Spawn(KeepHealed(store, std::move(for_successor)));
 }
 
 // Nothing behind an overdue record can be confirmed before it is. But each record that landed would

@@ -17,7 +17,7 @@ namespace varve {
 // is still down afterwards.
 class Runoff {
  public:
-  // How many more requests in a row a campaign takes with latches.
+  // How many more requests in a row lie between a claim and its start, with latches.
   static constexpr int kRequests = 6;
 
   Runoff(Store& store, ClusterId cluster, std::vector<Round> rounds)

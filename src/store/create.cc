@@ -6,10 +6,10 @@
 namespace varve {
 
 Task<Status> CreateExactly(Store& store, std::string name, Bytes bytes, Lane lane,
-                           Duration patience) {
+                           Duration patience, Promise<Done> stored) {
   const Instant deadline = Now() + patience;
   for (Backoff backoff(2ms, 250ms);; co_await backoff.Wait()) {
-    Status created = co_await store.Create(name, bytes, lane);
+    Status created = co_await store.CreateInSteps(name, bytes, lane, stored);
     if (!created.ok()) created = co_await AcceptOwnBytes(store, name, bytes, lane, created);
     if (!created.Is(ErrorCode::kUnavailable) || Now() >= deadline) co_return created;
     REACHED("store.create_retried");

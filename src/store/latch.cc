@@ -9,7 +9,8 @@ namespace varve {
 namespace {
 
 // It adds none if a second copy of its zero may land after it has been raised.
-Task<Status> TryToMakeLatch(Store& store, ClusterId cluster, int64_t epoch, std::vector<Latch>& made) {
+Task<Status> TryToMakeLatch(Store& store, ClusterId cluster, int64_t epoch,
+                            std::vector<Latch>& made) {
   const Latch latch{epoch, Executor::Current().Random()};
   CO_ASSIGN_OR_RETURN(const Copies copies,
                       co_await WriteLatch(store, cluster, LatchName(latch), 0));
@@ -54,8 +55,8 @@ Task<Status> MakeLatches(Store& store, ClusterId cluster, int64_t epoch, size_t 
       tries.push_back(Start(scope, TryToMakeLatch(store, cluster, epoch, made)));
     }
     for (const Future<Status>& each : tries) {
- if (const Status tried = co_await each; !tried.ok()) all = tried;
-}
+      if (const Status tried = co_await each; !tried.ok()) all = tried;
+    }
   }
   co_return all;
 }
@@ -66,6 +67,13 @@ std::vector<Round> TakeRounds(std::vector<Latch>& made) {
     rounds.push_back({made.end()[-2], made.back()});
   }
   return rounds;
+}
+
+Task<> KeepHealed(Store& store, std::vector<std::string> names) {
+  for (size_t next = 0;; next = (next + 1) % names.size()) {
+    co_await Sleep(500ms);
+    std::ignore = co_await store.Exists(names[next], Lane::kBulk);
+  }
 }
 
 Task<Status> CollectLatches(Store& store, int64_t epoch) {

@@ -52,6 +52,10 @@ Task<Status> MakeLatches(Store& store, ClusterId cluster, int64_t epoch, size_t 
 // Takes 2 × kRounds latches from the end of `made`.
 std::vector<Round> TakeRounds(std::vector<Latch>& made);
 
+// Asks for these objects in turn, for ever. MinIO gives a drive what it has missed only once that
+// is asked for, and nobody else needs them until an election, when another drive may be away.
+Task<> KeepHealed(Store& store, std::vector<std::string> names);
+
 // Deletes the latches of the epochs before this one, whose start must be confirmed.
 Task<Status> CollectLatches(Store& store, int64_t epoch);
 

@@ -19,6 +19,7 @@ from small_disk import mounted_tmpfs
 STORE = f"s3://{BUCKET}/db"
 # MinIO takes a second or so to notice that a drive has gone or come back.
 NOTICE_SECONDS = 3
+ROUNDS = 8
 
 
 class Drives:
@@ -27,6 +28,7 @@ class Drives:
     def __init__(self, machine, home, count):
         self.enter = ["nsenter", f"--target={machine.parts[2]}", "--user", "--mount"]
         self.enter.append("--preserve-credentials")
+        self.machine = machine
         self._home = home
         for i in range(count):
             self._run(f"mkdir disk{i} drive{i} && mount -t tmpfs tmpfs disk{i}")
@@ -120,6 +122,20 @@ def test_a_replaced_leader_does_not_lead_beside_its_successor(pool, start_cluste
         node.kill()
     newcomer = cluster.add_node()
     assert wait_until(lambda: newcomer.call("GET", "lock")) == b"new"
+
+
+def test_what_a_successor_needs_is_healed_once_a_drive_is_back(pool, start_cluster):
+    drives = pool(3, parity=1)
+    with drives.away(0):
+        start_cluster(1, store=STORE)
+        time.sleep(NOTICE_SECONDS)
+
+    def needed(disk):
+        objects = drives.machine / f"disk{disk}" / BUCKET / "db"
+        patterns = ("epochs/*.start/xl.meta", f"latches/{1:016x}-*/xl.meta")
+        return {file.parent.name for pattern in patterns for file in objects.glob(pattern)}
+
+    wait_until(lambda: len(needed(0)) >= 1 + 2 * ROUNDS + 1, "the start, the rounds and the gate")
 
 
 def test_no_write_is_lost_under_load_and_failovers(pool, start_cluster):
