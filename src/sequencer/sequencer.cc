@@ -280,16 +280,17 @@ Instant Sequencer::SealTime() const {
   const bool sparing =
       reserve_.full() && LogShareUsed(views_.Load()->checkpoint->manifest().cut) >
                              (std::ranges::any_of(open_.verdicts, changes_rows) ? 0.75 : 0.25);
+  // Spread the creates in flight evenly, so that a write never waits long for the next one.
+  const auto share = create_time_ / static_cast<int64_t>(tuning_.records_in_flight);
   if ((!open_.verdicts.empty() && !sparing) || open_.checkpoint || record_wanted_ ||
       reserve_.full() != state_.store_full) {
     const int64_t few = tuning_.sequencer.nodes_per_spacing;
     const int64_t nodes = std::clamp(nodes_, few, few * tuning_.sequencer.most_spacings);
     const Duration spacing = std::min(heartbeat, tuning_.record_spacing * nodes / few);
-    // Spread the creates in flight evenly, so that a write never waits long for the next one.
-    const auto share = create_time_ / static_cast<int64_t>(tuning_.records_in_flight);
     return sealed_at_ + (writer_.in_flight() == 0 ? spacing / 2 : std::max(spacing, share));
   }
-  return std::min(sealed_at_ + heartbeat, horizons_moved_at_ + horizon_interval());
+  const Duration pause = writer_.in_flight() == 0 ? heartbeat : std::max(heartbeat, share);
+  return std::min(sealed_at_ + pause, horizons_moved_at_ + horizon_interval());
 }
 
 double Sequencer::LogShareUsed(const Cut& since) const {

@@ -33,7 +33,7 @@ Future<std::optional<bool>> DeputyLink::Ask(PanelId panel) {
 
 void DeputyLink::Tick() {
   if (!seat_ || !requests_.empty()) ++silent_ticks_;
-  if (late_) ++late_ticks_;
+  late_ticks_ = late_ ? late_ticks_ + 1 : std::max(late_ticks_ - 1, 0);
 }
 
 bool DeputyLink::gone() const {
@@ -61,7 +61,6 @@ void DeputyLink::OnMessage(const Bytes& message) {
     return on_change_();
   }
   late_ = Now() >= late_at();
-  if (!late_) late_ticks_ = 0;
   const bool lapsed = heard_.here >= gate_open_.here + kLongestVouching ||
                       heard_.there - gate_open_.there >= kLongestVouching;
   requests_.front().answer.Set(lapsed && answer->yes ? std::nullopt : std::optional(answer->yes));

@@ -36,7 +36,7 @@ class DeputyLink {
   bool gone() const;
   // One that is silent is still asked. It may come back before a stalled store does.
   bool takes_requests() const;
-  // For as long, no answer has come in time to spare the store a look.
+  // Its answers have been late for that much longer than they have spared the store a look.
   bool slow() const;
   // When the oldest request that is unanswered, or else the next, counts as late.
   Instant late_at() const;
