@@ -8,6 +8,6 @@ Cost: none
 
 **Cause.** Any answer that came in time set the count of lateness back to zero.
 
-**Fix.** The count falls only as fast as it rises.
+**Fix.** The count falls only as fast as it rises. That alone was not enough, since every second thaw ended with a prompt answer. So time counts as late while a request is overdue, too.
 
 **Test.** That scenario, unchanged.
