@@ -21,6 +21,8 @@ describes it as it is now.
 - [What sealed epochs cost](cost-of-sealed-epochs.md)
 - [Deputies: fresh reads that wait for neither the store nor a clock](deputies.md)
 - [Asking whether an object exists, and sending a create only once](proof-of-absence.md)
+- [Latches: proof from objects that are present](latches.md)
+- [Reported absence](reported-absence.md)
 - [How records reach 64 nodes](replication.md)
 - [What makes a failover short](failover.md)
 - [A failover with no lease to wait out, and hedging](quick-failover.md)
@@ -31,6 +33,7 @@ describes it as it is now.
 
 ## Clocks
 
+- [Exact dates from the leader's own clock](exact-dates.md)
 - [Reads by date when wall clocks are wrong](wrong-clocks.md)
 - [Machines that freeze together with their clocks](frozen-machines.md)
 - [Dates and ages from logged evidence](dates-and-ages.md)
@@ -70,6 +73,7 @@ describes it as it is now.
 
 ## Stores and backups
 
+- [An object that is found on MinIO is not written again](rewriting-found-objects.md)
 - [How a directory store writes](directory-store.md)
 - [No program can catch the first `init` on an unmounted volume](first-init-on-an-unmounted-volume.md)
 - [Finding out whether a store's creates are safe](store-probe.md)
@@ -97,6 +101,8 @@ describes it as it is now.
 
 - [How RESP and Redis's transactions are served](wire-protocol.md)
 - [Late writes: a deadline in the request, and what no server can fix](late-writes.md)
+- [When a write lands: making a deadline bound its effect](when-a-write-lands.md)
+- [Varve's own clients prove the password, and never send it](proving-the-password.md)
 - [Letting pipelined transactions overlap](pipelined-transactions.md)
 - [Histograms and the slow log](seeing-waits.md)
 - [What makes a second slow](worst-second.md)

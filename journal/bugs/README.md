@@ -5,30 +5,103 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
+| [Backups can keep getting `FULL` in a store that is under half full](backup-needs-more-room.md) | open | none yet |
+| [With right clocks, some dates are still inexact or refused](dates-that-are-not-exact.md) | open | none yet |
+| [An export that is cut between two rows looks whole](export-cut-between-rows.md) | open | none |
+| [`import` stores another header, or free text, among keys that are words](import-stores-words-as-keys.md) | open | none |
+| [A library that reconnects inside `MULTI` applies the rest as single writes](ioredis-loses-multi.md) | open | none yet |
+| [A held copy of a `repin` can undo a later one](late-repin-shortens-a-pin.md) | open | none yet |
+| [A running client is locked out once all its nodes advertise other names](login-locks-client-out.md) | open. It came with the fix of [a worse bug](status-page-gives-password-away.md). | none |
+| [MinIO destroys what it wrote without one drive, if another is replaced before it has healed](minio-purges-unhealed-objects.md) | open | none yet |
+| [A write that timed out within 0.5 s replaced a newer one](quick-timeout-write-lands-on-newer.md) | partly fixed. Left are a timeout under 0.1 s, a write that is queued for an overloaded leader, a proxy that takes the replies, and a transaction that was reading when its absent key was deleted | after a late half-close, writes wait for a round trip. Those that were uploading or looking up a key, or behind one that was, get `LAGGING`, as in 0.2.0. |
+| [Eight elections in a row that are cut short leave no leader on MinIO](rounds-run-out.md) | open. It came with the fix of [a worse bug](false-miss-loses-writes.md). | none |
+| [Tests that failed beside a starved MinIO](tests-that-need-a-quick-minio.md) | two tests are mended, and two failures are not traced | none |
+| [An upgrade from 0.2.0 loses the last records if MinIO misses them meanwhile](upgrade-misses-the-end-of-an-old-log.md) | open | none |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
-| [On S3, a date just around the crash of every node is refused](date-refused-beside-a-crash.md) | open | none yet |
 | [A follower that drops a push loses its verdict, if the leader collects the log at once](dropped-push-loses-a-verdict.md) | open, only with the simulator's tunings | none |
 | [Many failovers in a full store use up its reserve](failovers-use-up-the-reserve.md) | open | none yet |
 | [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | open | none |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | open | none |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
-| [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
-| [An earlier build waits, and does not exit, on a store whose only mark is in the log](old-build-waits-on-a-marked-log.md) | not a bug of this release, and now documented | none |
 | [Behind a balancer, a client waited for minutes on a hung node](ping-answered-by-another-node.md) | partly fixed | a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node |
-| [A Python snapshot whose pin has lapsed does not pin again](python-pin-is-not-taken-again.md) | not a bug | none |
-| [TSan now and then reported a race inside OpenSSL](race-report-in-openssl.md) | not a bug of the product, and the report is avoided | a node decodes all of its authorities as it starts |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
+| [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
+| [A MinIO with two drives was told to give up its parity](advice-for-two-drives.md) | fixed | none |
+| [A simulated age seemed to be ahead of the cluster's clock](age-seems-ahead-of-the-clock.md) | fixed, in the checker | none |
+| [A backup that outlived its store destroyed the next one's](backup-outlives-its-store.md) | fixed | One more get for each object that a backup or a restore writes. |
+| [A backup met a damaged value, and still succeeded](backup-passes-known-damage.md) | fixed | backups to a damaged store fail until the object is put back, or a new store is used |
+| [A backup store refused the cluster that made its newest backup](backup-refuses-its-own-cluster.md) | fixed | none |
+| [After an upgrade from 0.1.0, `backup` spun for a whole retention](backup-spins-after-upgrade.md) | fixed | none |
+| [Beside a crash, a date lacked acknowledged writes or was refused](date-refused-beside-a-crash.md) | fixed, but for [stores that list whole seconds](dates-that-are-not-exact.md) | about 20 bytes in each batch, and a list in the state |
+| [A date or an age showed a write that landed long after it](date-shows-write-that-landed-later.md) | fixed, but for [writes that land within 0.5 s](dates-that-are-not-exact.md) | a line of the calendar for each late batch |
+| [`export` and `scan` failed on a non-blocking pipe](export-to-nonblocking-pipe.md) | fixed | none |
+| [One failed delete failed a backup that had counted, and every later one](failed-delete-fails-a-backup.md) | fixed | none |
+| [A failed sync, a crash and a power cut left a gap in the log](failed-sync-then-crash.md) | fixed | with no journal, two `fchmod`s for each record, and a copy of one that a reader finds unsynced, which needs room |
+| [MinIO's "not found" cut the log short, and let two nodes lead](false-miss-loses-writes.md) | fixed, for epochs that this release begins | on S3 servers other than Amazon's, one more request in a row for each commit and five for each election. While an object that they need is out of sight, writes and failovers wait. |
+| [One false "not found" stopped nodes, or was reported as a rollback or as damage](false-miss-stops-nodes.md) | fixed | on S3 servers other than Amazon's, a store that truly lost an object gives `UNAVAILABLE` and a warning, not `CORRUPT` and an exit |
+| [A fast monotonic clock got all earlier dates refused](fast-monotonic-clock-erases-dates.md) | fixed | clocks that are all slewed back by under 5% no longer put earlier dates in doubt |
+| [A thawed leader committed a write whose call had ended](frozen-leader-outlives-deadline.md) | fixed for a loss that the store's clock shows, and deadlines of up to a minute | unless the leader's clock counts freezes, a write with `NOTAFTER` waits for one more request to the store, and so do the writes behind it. Clients report an unknown |
+| [Writes got FULL for 8 s after the store had room again](full-long-after-room-is-back.md) | fixed | none |
+| [The guesses about late writes refused good ones](good-writes-taken-for-abandoned.md) | fixed, except for a close after 0.5 s without a reply, or behind a `DIGEST` | a stock client that times out within 0.5 s, on a node that meets no fault, had its waiting writes applied, until [a later fix](quick-timeout-write-lands-on-newer.md) |
+| [With deputies, `status` said healthy while the store was down](healthy-while-no-write-commits.md) | fixed | none |
+| [On a MinIO 0.95 s away, a write to an idle cluster got UNKNOWN](heartbeats-bunch-on-a-slow-store.md) | fixed before its release | none |
+| [A leader that missed the newest roots left a store on which no node started](hidden-root-outranks-later-ones.md) | fixed | on S3 servers other than Amazon's, a create, a listing and a delete for each checkpoint, and up to one listing in 2 s for each node |
+| [With MinIO's drives away in turn, `restore` gave an older backup as the latest](hidden-root-restores-an-older-backup.md) | fixed | one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it |
+| [`init`, `restore` and `backup` replaced a store that absent drives hid](hidden-store-taken-for-empty.md) | fixed, but open where a proxy or virtual addressing hides both MinIO's quorums and its drives | no store is made in MinIO while one of its drives is away |
+| [A value of 2 GB was refused only once it had arrived](huge-value-refused-late.md) | fixed | none |
+| [A row of a failed import landed on a newer value](import-writes-after-it-has-exited.md) | fixed | a failed import exits up to about 9 s later, and more on a narrow link |
+| [`import` found the key column in any case only in ASCII](key-column-case-beyond-ascii.md) | fixed | none |
+| [Settling a write gave `LATE`, though it had committed](late-for-a-write-that-committed.md) | fixed | a token with a deadline takes room in the store for 410 s in place of 210 |
+| [A backup's late root made the next backup store CORRUPT](late-root-spoils-the-next-backup-store.md) | fixed | none. Release 0.3.0 still refuses a store whose highest root is a stray, until later backups have passed that number |
+| [A leader that was frozen with its clock acknowledged writes after the store had lost its successor's claim](lost-claim-frozen-leader.md) | fixed | each look is two requests, side by side |
+| [A record was acknowledged though MinIO's disk had failed its sync](minio-failed-sync-acknowledged.md) | fixed | on S3 servers other than Amazon's, a second write after each root, beside the reading of the id |
+| [A new store was made under a known mount point with nothing mounted](new-store-under-noted-mount-point.md) | fixed | none |
+| [One prompt answer kept a slow deputy on the panel](one-prompt-answer-keeps-a-slow-deputy.md) | fixed | none |
+| [A balancer's default health check got 405](options-probe-refused.md) | fixed | none |
+| [An outage used up the retention and expired pins](outage-uses-up-retention.md) | fixed | history and pins are kept longer by the length of each outage and failover |
+| [The loser of two backups left all that it wrote](overtaken-backup-fills-store.md) | fixed | each sweep of a backup lists every table and blob |
+| [`import` dropped rows and quotes from printed tables](printed-tables-misread.md) | fixed | cells in such a table are no longer unquoted |
+| [A create in one erasure set was taken to have synced another](probe-syncs-another-erasure-set.md) | fixed, but open where a proxy or virtual addressing hides both MinIO's quorums and its drives | a MinIO pool whose sets lie on different servers is refused, which includes any of over 16 servers. With several drives, the key needs `admin:StorageInfo` |
+| [After a purge of the package, a new install never started](purge-leaves-old-cluster.md) | fixed | none |
+| [Closing the Python client ended another thread's write before its deadline](python-close-abandons-write.md) | fixed | none |
+| [A Python client with one address spent its patience on dead connections](python-dead-idle-connections.md) | fixed | none |
+| [A Python snapshot whose pin had lapsed did not pin again, and said nothing](python-pin-is-not-taken-again.md) | fixed | none |
+| [A resent `config_set` could undo a later one](python-setting-lands-after-success.md) | fixed | `config_set` raises `UnknownOutcomeError` where it used to try again |
+| [A Python write with the caller's token outlasted its 45 s](python-token-call-outlasts-limit.md) | fixed | none |
+| [Over a narrow link, no copy of a Python write arrived by its deadline](python-write-late-on-narrow-link.md) | fixed | a large write takes a system call for each 16 KiB, not each 128 KiB |
+| [The Python client could not send a write of about 6,000 bytes](python-write-of-6000-bytes.md) | fixed | writes are packed in Python, even with hiredis, and their values are copied twice |
+| [`RECENT` missed a write that the Python client sent with `execute`](recent-misses-execute.md) | fixed | the first `RECENT` read after an `execute` also sends `NOW`, and so needs a leader |
+| [A node aborted if epoll refused a new connection](refused-watch-aborts-a-node.md) | fixed | none |
+| [A node kept its certificate after a renewal](renewed-certificate-ignored.md) | fixed | three `stat` calls a second, on a node that has a certificate |
+| [`require-watch` gave nil for a transaction that had committed](require-watch-applies-twice.md) | fixed | a program must handle an error where its retry on nil used to do |
+| [A leader went on acknowledging after the store lost its last records](short-rollback-goes-unseen.md) | fixed if the newest records go, and open if a later one is spared | one more look for each record, beside the look at the gate |
+| [SIGHUP killed a node that was starting](sighup-kills-a-starting-node.md) | fixed, but for the time that the system's loader takes | none |
+| [One slow listing got all of a downtime's dates refused](slow-listing-erases-downtime.md) | fixed, unless no listing succeeds for a minute | new dates, and ages, wait for the listing |
+| [Slow lookups of names kept followers from their leader](slow-lookups-keep-followers-out.md) | fixed | while lookups take over 20 ms, a dial may go to a host's previous address once more |
+| [The password went to whatever listened at a stopped node's address](status-page-gives-password-away.md) | fixed | two round trips for each new connection with a password, and the new clients cannot log in to a node of 0.3.0 |
+| [`takeover` failed in a full or newly upgraded store, and wrote to a later format](takeover-fails-or-oversteps.md) | fixed | none |
+| [A mistaken takeover lost writes, allowed stale reads and forked the log](takeover-of-a-live-panel.md) | fixed, but for reads on a panel whose every clock stood still | with deputies, a commit on Amazon's S3 takes two requests, and reads outlast a stall by only 30 s; a takeover takes 34 s |
+| [A test of refusals read its replies too early](test-reads-before-its-input-is-taken.md) | not a bug of the product, and the test is mended | none |
+| [Cluster tests began before the leader's first record](tests-begin-before-the-first-record.md) | not a bug of the product, and the tests are mended | none |
+| [A token expired before its write had landed](token-expires-in-a-stall.md) | fixed | tokens are kept longer by the length of each stall |
+| [Two backups at once could destroy their store on MinIO](two-backups-replace-a-root.md) | fixed | about 20 more small requests for each root of a backup, with three readings of its manifest, and one more root after a race |
+| [After one server of MinIO had been down, another's outage left no leader](unhealed-latches-hold-up-a-failover.md) | fixed before its release | the leader sends two more `HEAD`s a second, on stores with latches |
+| [The upgrade broke a live pin in a store that 0.2.0 had made](upgrade-refuses-pinned-past.md) | fixed | none |
+| [An overlay that ignores syncs was accepted](volatile-overlay-accepted.md) | fixed | none |
+| [A write took effect after its deadline, and after the read that had settled it](write-lands-after-its-deadline.md) | fixed | while a write with `NOTAFTER` is past its deadline and not yet in the store, all fresh reads wait, and then get `LAGGING`, with deputies too |
+| [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
+| [An earlier build waits, and does not exit, on a store whose only mark is in the log](old-build-waits-on-a-marked-log.md) | not a bug of this release, and now documented | none |
+| [TSan now and then reported a race inside OpenSSL](race-report-in-openssl.md) | not a bug of the product, and the report is avoided | a node decodes all of its authorities as it starts |
 | [A deposed leader answered an old question with its successor's proof](old-question-new-proof.md) | fixed, and never released | one comparison for each question |
 | [A node that was frozen with its clock waits for a push from a leader that is long gone](thawed-node-waits-for-a-push.md) | fixed | a follower that hears nothing for 200 ms reads the store, where it waited for up to 3/8 of a lease |
 | [TSan now and then reported a thread leak when a node stopped on a hung disk](thread-leak-report-on-a-hung-disk.md) | not a bug of the product, and the test is mended | none |
 | [The tools try only one address of a host name](tools-try-one-address-of-a-name.md) | not a bug, and now documented | none |
-| [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | fixed for writes with `NOTAFTER`; no server can fix the rest | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [An age was refused just after a change of leader](ages-wait-for-evidence.md) | fixed before its release | a new leader lists about a second of the log, where it listed one record; an age that the clocks leave in doubt gets `ERR` after 2.5 s |
 | [Two faults of clocks in one second gave a wrong date or age](two-clock-faults-in-a-second.md) | fixed before its release, but for what no server can tell | after a long freeze of the leader, short ages wait about 1 s |
@@ -37,7 +110,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |
 | [Commits stalled while the reserve took its inodes](commits-wait-for-inodes.md) | fixed before its release | the reserve takes its inodes 64 records sooner |
 | [A fast clock on a successor made a date too new](drift-hides-a-short-freeze.md) | fixed before its release | a date in the second before a pause or a failover reads earlier by 1% of its length |
-| [The guesses about late writes refused good ones](good-writes-taken-for-abandoned.md) | fixed, except for a close after 0.5 s without a reply, or behind a `DIGEST` | a stock client that times out within 0.5 s, on a node that meets no fault, has its waiting writes applied, as Redis would |
 | [ioredis sends a transaction without its WATCH after it reconnects](ioredis-loses-watch.md) | fixed for a connection whose name ends in `require-watch`; no server can fix the rest | a stopping node waits up to 4 s for a connection that watches keys, and one that is cut off keeps it for a minute |
 | [A store that lost a claim let a paused leader lead beside its successor](lost-claim-opens-the-gate.md) | fixed before its release | two more looks a second |
 | [A store that an earlier release restored and then served answers for the time that it had lost](old-restore-already-served.md) | fixed, unless the backup held no rows | a store from before 0.2.0 that was never restored can lose the timestamps between its horizon and its next write |
@@ -56,7 +128,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Changes of leader made reads by age too young](age-too-young.md) | fixed | an age that reaches back past a step by the majority of clocks gets `ERR`. The cluster's state has one more added field. |
 | [A backup that ended during a restore deleted what the restore needed](backup-during-restore.md) | fixed | none |
 | [Backups built on a blob that was cut short](backup-onto-truncated-object.md) | fixed | none |
-| [A backup that outlived its store destroyed the next one's](backup-outlives-its-store.md) | fixed | One more get for each object that a backup or a restore writes. |
 | [A backup store and a cluster could both be made in one empty store](backup-races-init.md) | fixed | Making a store takes one more create, listing and delete. |
 | [The benchmark overwrote real rows](bench-overwrites-real-keys.md) | fixed | a load onto an earlier run's rows first reads them all |
 | [A node that started before its network advertised loopback for good](boot-without-link.md) | fixed | on a machine with no network, a wildcard listener needs `--advertise` |
