@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 
@@ -54,8 +55,9 @@ def test_a_callers_token_makes_a_write_repeatable(db, key):
 
 def test_every_form_of_when_reads_its_moment(db, key):
     first = db.put(key, "old")
+    instant = datetime.now(UTC)
+    time.sleep(0.01)  # Dates are exact to that.
     db.put(key, "new")
-    instant = datetime.fromtimestamp(0, UTC) + timedelta(microseconds=first)
     for when in (first, instant, instant.isoformat()):
         assert db.get(key, when).value == b"old"
     assert db.get(key, timedelta(minutes=9)) is None

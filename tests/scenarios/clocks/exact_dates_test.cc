@@ -153,6 +153,17 @@ TEST_F(ExactDates, OpenBugAreRefusedBesideACrashIfTheStoreListsWholeSeconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answers, Each("exact")), "ERR");
 }
 
+TEST_F(ExactDates, OpenBugAreLostBeforeAFailoverToANodeWithAWrongClock) {
+  cluster_.store().conditions().dates = StoreDates::kExact;
+  TestNode& leader = AddNodes(1);
+  cluster_.AddNode({.may_lead = false});
+  cluster_.AddNode({.clock = {.wall_offset = 1h}});
+  WriteFor(3s);
+  leader.Kill();
+  const std::set<std::string> answers = Answers();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answers, Each("exact")), "answers");
+}
+
 TEST_F(ExactDates, OpenBugBlurOnceHundredsOfLaterLinesCrowdThemOut) {
   TestNode& node = AddNodes(1);
   cluster_.Set("checkpoint-interval", 1min);
