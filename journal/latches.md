@@ -61,5 +61,5 @@ Its store now hides any object from every kind of request, and lets a create rep
 
 ## Cost
 
-On MinIO a commit is three requests in a row, where it was two, and an election takes five more. [Measured figures](cost-of-present-proof.md).
+On MinIO a commit is three requests in a row, where it was two, and an election takes four or five more. [Measured figures](cost-of-present-proof.md).
 An epoch that began while some drives were away can need them, or the others, to end: see [the bug](bugs/false-miss-loses-writes.md).

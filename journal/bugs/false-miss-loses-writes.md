@@ -2,7 +2,7 @@
 
 State: fixed, for epochs that this release begins
 
-Cost: on S3 servers other than Amazon's, one more request in a row for each commit and five for each election. While an object that they need is out of sight, writes and failovers wait.
+Cost: on S3 servers other than Amazon's, one more request in a row for each commit and four or five for each election. While an object that they need is out of sight, writes and failovers wait.
 
 **Found by** a model-made test of MinIO's drives. A model-made test of the core later met the same by restarting a pool's servers, with no drive away.
 

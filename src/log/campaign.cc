@@ -57,7 +57,11 @@ Task<Status> Campaign::Claim() {
   stage_ = Stage::kLost;
   const LogPosition end = tailer_.next();
   const auto claim_exists = store_.Exists(ClaimName(cluster_, epoch_.number), Lane::kLog);
-  if (!PLANTED_BUG("lost_record_taken_for_tail")) CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());
+  // A listing can add nothing to what a mark has shown.
+  const bool proved = tailer_.last_latches() && tailer_.tail_is_proved();
+  if (!proved && !PLANTED_BUG("lost_record_taken_for_tail")) {
+    CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());
+  }
   PAUSE_POINT("election.before_claim");
   CO_ASSIGN_OR_RETURN(const bool taken, co_await claim_exists);
   if (taken || tailer_.next() != end || tailer_.has_gap()) co_return kOk;
