@@ -35,6 +35,8 @@ Nemesis::Nemesis(Stage& stage)
            &Nemesis::FreezeInARace, &Nemesis::HideNewest,      &Nemesis::FreezeBehindARoot})) {
   if (stage.plan.store.may_misplace) {
     kinds_.insert(kinds_.end(), kinds_.size() / 4 + 1, &Nemesis::FreezeInARace);
+  }
+  if (stage.plan.starts_with_latches) {
     kinds_.insert(kinds_.end(), kinds_.size() / 4 + 1, &Nemesis::TakeDrivesInTurn);
   }
   stage.hooks().SetStalls([this](Process& process) { return AtPausePoint(process); });
@@ -228,7 +230,8 @@ Task<> Nemesis::TakeDrivesInTurn(Machine& victim, Duration length) {
   if (random_.Chance(0.5)) shown.push_back(kLatchPrefix);
   std::erase_if(hidden, [&](const std::string& name) {
     const auto begins = [&name](std::string_view prefix) { return name.starts_with(prefix); };
-    return std::ranges::any_of(shown, begins) || std::ranges::binary_search(spared, name) || !random_.Chance(share);
+    return std::ranges::any_of(shown, begins) || std::ranges::binary_search(spared, name) ||
+           !random_.Chance(share);
   });
   spdlog::info("{} objects are out of sight", hidden.size());
   for (const std::string& name : hidden) store.Hide(name);

@@ -41,13 +41,7 @@ def test_a_last_record_that_gets_do_not_find_is_waited_for(
             return failure(404, "NoSuchKey")
         if b"precious" in body:
             hidden.append(request.path)
-        elif (
-            body
-            and hidden
-            and "/log/" in request.path
-            and request.path > hidden[0]
-            and not killed.is_set()
-        ):
+        elif body and hidden and request.path > hidden[0] and not killed.is_set():
             return failure(500, "InternalError")  # So that the record stays its leader's last.
         return ask_store(request, body)
 

@@ -1,5 +1,6 @@
 """Commands and pipelines that are too long, or outlast their clients."""
 
+import os
 import socket
 import time
 
@@ -69,8 +70,8 @@ def test_a_pipeline_of_over_64_mib_may_be_sent_before_reading(start_node, connec
 def test_a_pipeline_that_cannot_be_held_is_answered_and_not_cut_off(start_node, connect):
     db, value = connect(start_node(client_buffers="16MiB")), bytes(10_000)
     steps = [["MULTI"], ("INCR", "n"), ("ECHO", value), ("INCR", "n"), ["EXEC"]]
-    # One send lasts for hundreds of commits in a row.
-    db.socket.settimeout(5 * PATIENCE)
+    if os.environ.get("VARVE_TEST_STORE") == "s3":  # One send lasts for hundreds of its commits.
+        db.socket.settimeout(5 * PATIENCE)
     replies = db.pipeline(*steps * 5000)
     applied = [reply for reply in replies[4::5] if not isinstance(reply, Failure)]
     assert replies[4] == [1, value, 2]
