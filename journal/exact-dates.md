@@ -45,6 +45,7 @@ The records, their listed dates, every `Date` header and all later readings are 
 - A wall clock that leapt 34 s between a close and its confirmation passed for a slow store (1 seed in 3,000).
 - For a disputed date, the timeline's estimate of what to wait for was taken for its answer, which was 2.8 s too new (1 seed in about 10,000).
 - A candidate that was frozen as it won took the store's date from before the freeze for a dispute, so a date lacked a write (1 seed in 2,500).
+- A new leader's clock was 10 minutes slow, and was set right before the store could dispute it. Its first batch then showed earlier commits that much too soon (1 seed).
 - Only verdicts that change rows were dated, though others also give out timestamps (8 seeds in 3,000).
 
 ## What it costs

@@ -128,7 +128,10 @@ void WallReadings::Note(WallReading now) {
   if (leap < -Tolerance(passed)) Dispute(now.at);
   if (leap <= Tolerance(passed)) return;
   leapt_at_ = now.at;
-  bool follows_commit = false;
+  // Until others have borne this clock out, it may have been slow all along. Its dates would then
+  // show earlier leaders' commits too soon.
+  bool follows_commit =
+      now.at < began_.at + kDisputeLife || unconfirmed_.size() >= unsettled_.size();
   for (BatchDates& batch : unsettled_) {
     follows_commit |= batch.first < batch.last;
     if (follows_commit) batch.sent_by += leap;

@@ -217,6 +217,16 @@ TEST(WallReadings, AreNotDisputedByADateFromBeforeTheElection) {
   EXPECT_FALSE(readings.Close(kStart + 1us, kStart + 1us, now));
 }
 
+TEST(WallReadings, GiveNoEarlyDateIfASlowClockIsSetRightDuringTheFirstBatch) {
+  const WallReading slow{kStart - 10min, Instant{} + 1h};
+  WallReadings readings({}, slow);
+  readings.Close(kStart, kStart, slow);
+  readings.Confirm({kStart, slow.at});
+  Calendar calendar;
+  ASSERT_TRUE(readings.Settle(kStart, calendar));
+  EXPECT_GT(calendar.lines.at(0).DateOf(kStart), kStart - kClockGrain);
+}
+
 // The commit follows a pause of 20 s, in which its leader's clock may have gained 1%.
 TEST(Dater, AllowsForDriftBeforeAnInheritedBatch) {
   Timeline timeline{.spans = {{.until = kStart}}};
