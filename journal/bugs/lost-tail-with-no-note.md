@@ -1,0 +1,15 @@
+# A directory that loses its last records is served in silence
+
+State: open
+
+Cost: none yet
+
+**Found by** the review of known bugs.
+
+**How it shows.** The log's last records are removed while no node runs. A new node, or one with no cache directory, then serves the values from before them.
+
+**Cause.** Nothing else in a directory says how long the log was. The only witness is [each node's note](k5-lost-log-tail-is-silent.md), which trails by up to 100 ms.
+
+No fix has been tried.
+
+**Test.** `test_new_node_serves_no_old_value_from_a_shortened_log`.

@@ -1,0 +1,15 @@
+# Followers dismiss a sound panel in a store with no room
+
+State: open
+
+Cost: none yet
+
+**Found by** a model-made test of epochs and deputies.
+
+**How it shows.** Another program takes all of the store's room, and the reserve's too. About 10 s later the leader steps down, and fresh reads get `LAGGING`, which deputies should prevent.
+
+**Cause.** A knock that gets `kFull` counts as taken. So a follower dismisses the panel, and only then finds that it cannot claim. The leader has no room to name another.
+
+No fix has been tried.
+
+**Test.** `SoundPanel.OpenBugIsDismissedInAStoreWithNoRoom`.

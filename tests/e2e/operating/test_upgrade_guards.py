@@ -1,0 +1,45 @@
+"""Until every node runs varve-next, nothing may shut this release out."""
+
+import time
+import uuid
+
+import pytest
+import redis
+from harness import STEADY_LEASE, varve, wait_until
+from rig.nodes import BINARY
+from s3_proxy import failure
+
+NEXT = BINARY.with_name("varve-next")
+
+
+@pytest.mark.xfail(reason="journal/bugs/upgrade-forgets-old-node.md")
+def test_new_leader_refuses_an_upgrade_just_after_an_old_node_ran(start_cluster):
+    cluster = start_cluster(2, lease=STEADY_LEASE)
+    for node in cluster.nodes:
+        node.binary = NEXT
+        node.stop()
+        node.start()
+    leader, heir = cluster.leader(), cluster.follower()
+    old = cluster.add_node(never_lead=True)
+    wait_until(lambda: len(heir.call("NODES")) == 3, "the old node to be listed", timeout=10)
+    old.pause()
+    try:
+        wait_until(lambda: leader.call("STEPDOWN", heir.name), "a handover", timeout=4)
+        time.sleep(3)  # A leader refuses every upgrade in its first 2 s.
+        with pytest.raises(redis.ResponseError):
+            heir.call("UPGRADE", 4)
+    finally:
+        old.kill()
+
+
+@pytest.mark.xfail(reason="journal/bugs/unfinished-next-backup-locks-store.md")
+def test_backup_follows_a_first_one_that_the_next_release_left_unfinished(
+    minio, proxy, start_cluster, tmp_path
+):
+    varve("init", "--store", tmp_path / "store")
+    node = start_cluster(1, store=tmp_path / "store").leader()
+    node.call("SET", "k", "v")
+    backup = ("backup", "--node", node.address, "--to", f"{minio}/{uuid.uuid4().hex}")
+    proxy.answer("PUT", "/tables/", *failure(403, "AccessDenied"))
+    assert varve(*backup, executable=NEXT, check=False, timeout=20).returncode != 0
+    varve(*backup, env=proxy.direct, timeout=15)
