@@ -123,6 +123,7 @@ describes it as it is now.
 
 ## Testing
 
+- [Tests and promises that changed with latches, deadlines and exact dates](changed-tests-after-0.3.0.md)
 - [Situations that have broken other engines](scenarios.md)
 - [Scenarios of narrow links that passed by luck](narrow-links-for-any-seed.md)
 - [The seeded simulator](simulation.md)

@@ -94,3 +94,10 @@ A callback on closing did not cure that, since sockets that are still connecting
 **Descriptors.** A node with 16 threads and a limit of 512 once held 328, where the test allows 320. Each serving thread had gained a thread for scans, whose descriptors were not counted before clients were let in.
 
 **A planted bug that went uncaught.** Quick failovers changed the course of the scenario that had caught `earlier_panel_dismissed`. A second one now keeps the new panel from the candidate until it has claimed.
+
+**A run beside other work.** At a load of up to 340, a run after 0.3.0 was stopped early. It had found [a slow return from a full store](bugs/full-long-after-room-is-back.md), and `ERR` in place of `TOOOLD` for a date.
+The simulated cluster of 256 nodes ran out of its 900 s, where it needs 325 s of a core. Two crowds of large reads got `UNAVAILABLE` on MinIO, which was not traced.
+
+**Seeds that pass by their schedule.** With `--failing-minio`, seeds 388 and 375 in turn missed the promised time to replace a cut-off leader on a slow store, since [latches](latches.md) had added six requests.
+Two were then taken out: the look runs beside the start's reading of the id, and a proved end needs no listing. But the seeds' courses moved too, and 1 of the next 1,500 still failed (804).
+So [that bug](bugs/failover-takes-thirty-requests.md) is open, and any change to the simulated code can bring it into the fixed seeds.

@@ -6,16 +6,28 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
 | [Backups can keep getting `FULL` in a store that is under half full](backup-needs-more-room.md) | open | none yet |
-| [With right clocks, some dates are still inexact or refused](dates-that-are-not-exact.md) | open | none yet |
+| [Some dates are still inexact or refused](dates-that-are-not-exact.md) | open | none yet |
 | [An export that is cut between two rows looks whole](export-cut-between-rows.md) | open | none |
+| [A failover takes far more than a dozen requests](failover-takes-thirty-requests.md) | open | none yet |
+| [On a MinIO with no inodes left, failovers stop sooner than in 0.3.0](full-inodes-end-failovers-sooner.md) | open | none yet |
 | [`import` stores another header, or free text, among keys that are words](import-stores-words-as-keys.md) | open | none |
 | [A library that reconnects inside `MULTI` applies the rest as single writes](ioredis-loses-multi.md) | open | none yet |
+| [Deputies over 5 ms away make steady reads stop the log](late-deputy-floods-looks.md) | open | none yet |
 | [A held copy of a `repin` can undo a later one](late-repin-shortens-a-pin.md) | open | none yet |
+| [A reset of a deputy's link ends fresh reads in a stall](link-reset-ends-reads-in-stall.md) | open | none yet |
 | [A running client is locked out once all its nodes advertise other names](login-locks-client-out.md) | open. It came with the fix of [a worse bug](status-page-gives-password-away.md). | none |
+| [A directory that loses its last records is served in silence](lost-tail-with-no-note.md) | open | none yet |
 | [MinIO destroys what it wrote without one drive, if another is replaced before it has healed](minio-purges-unhealed-objects.md) | open | none yet |
+| [Followers dismiss a sound panel in a store with no room](no-room-dismisses-deputies.md) | open | none yet |
 | [A write that timed out within 0.5 s replaced a newer one](quick-timeout-write-lands-on-newer.md) | partly fixed. Left are a timeout under 0.1 s, a write that is queued for an overloaded leader, a proxy that takes the replies, and a transaction that was reading when its absent key was deleted | after a late half-close, writes wait for a round trip. Those that were uploading or looking up a key, or behind one that was, get `LAGGING`, as in 0.2.0. |
+| [Reads make a slow store seem too slow for the lease](reads-make-store-seem-slow.md) | open | none yet |
 | [Eight elections in a row that are cut short leave no leader on MinIO](rounds-run-out.md) | open. It came with the fix of [a worse bug](false-miss-loses-writes.md). | none |
+| [Refused writes end fresh reads in a stall, despite deputies](stall-under-writes-stops-reads.md) | open | none yet |
+| [A node that starts while a link inside MinIO is cut stays down](start-during-cut-link-exits-2.md) | open | none yet |
 | [Tests that failed beside a starved MinIO](tests-that-need-a-quick-minio.md) | two tests are mended, and two failures are not traced | none |
+| [An unfinished first backup by the next release shuts this one out](unfinished-next-backup-locks-store.md) | open | none yet |
+| [One follower with no route to its peers deposes a sound leader](unroutable-follower-deposes-leader.md) | open | none yet |
+| [`UPGRADE` forgets an old node when the lead moves](upgrade-forgets-old-node.md) | open | none yet |
 | [An upgrade from 0.2.0 loses the last records if MinIO misses them meanwhile](upgrade-misses-the-end-of-an-old-log.md) | open | none |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
@@ -43,7 +55,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`export` and `scan` failed on a non-blocking pipe](export-to-nonblocking-pipe.md) | fixed | none |
 | [One failed delete failed a backup that had counted, and every later one](failed-delete-fails-a-backup.md) | fixed | none |
 | [A failed sync, a crash and a power cut left a gap in the log](failed-sync-then-crash.md) | fixed | with no journal, two `fchmod`s for each record, and a copy of one that a reader finds unsynced, which needs room |
-| [MinIO's "not found" cut the log short, and let two nodes lead](false-miss-loses-writes.md) | fixed, for epochs that this release begins | on S3 servers other than Amazon's, one more request in a row for each commit and five for each election. While an object that they need is out of sight, writes and failovers wait. |
+| [MinIO's "not found" cut the log short, and let two nodes lead](false-miss-loses-writes.md) | fixed, for epochs that this release begins | on S3 servers other than Amazon's, one more request in a row for each commit and four or five for each election. While an object that they need is out of sight, writes and failovers wait. |
 | [One false "not found" stopped nodes, or was reported as a rollback or as damage](false-miss-stops-nodes.md) | fixed | on S3 servers other than Amazon's, a store that truly lost an object gives `UNAVAILABLE` and a warning, not `CORRUPT` and an exit |
 | [A fast monotonic clock got all earlier dates refused](fast-monotonic-clock-erases-dates.md) | fixed | clocks that are all slewed back by under 5% no longer put earlier dates in doubt |
 | [A thawed leader committed a write whose call had ended](frozen-leader-outlives-deadline.md) | fixed for a loss that the store's clock shows, and deadlines of up to a minute | unless the leader's clock counts freezes, a write with `NOTAFTER` waits for one more request to the store, and so do the writes behind it. Clients report an unknown |
