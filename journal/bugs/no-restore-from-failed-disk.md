@@ -1,0 +1,15 @@
+# Backups cannot be read on a disk that an error has made read-only
+
+State: open
+
+Cost: none yet
+
+**Found by** a model-made test of backups.
+
+**How it shows.** A write fails after a finished backup, and ext4 turns read-only. Every file can be read, but `verify`, `restore` and `restore --list` fail with "cannot sync". A plain copy of the folder restores.
+
+**Cause.** These commands ask for durable gets, which sync the folder. Only a read-only image, whose sync gives `EINVAL`, is spared.
+
+No fix has been tried.
+
+**Test.** `test_backups_are_read_on_a_disk_that_an_error_has_made_read_only` in `tests/e2e/backup/test_damage_beside_the_rows.py`. A preloaded `fsync` stands for the disk.

@@ -1,0 +1,71 @@
+"""Many clients at once, each of which asks for little."""
+
+import re
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from rig.resp import Failure, frame, frames
+
+
+@pytest.mark.xfail(reason="the newest get goes first, so the oldest starve")
+def test_pipelines_of_a_steady_depth_are_only_slowed(proxy, proxied_store, start_cluster, connect):
+    """320 reads are under way, and the store serves 160 a second."""
+    clients, depth, each = 160, 2, 12
+    cluster = start_cluster(nodes=1, store=proxied_store, cache_disk=0)
+    [node] = cluster.nodes
+    for client in range(clients):
+        node.client().mset({f"{client}/{n}": bytes(4096) for n in range(each)})
+    cluster.checkpoint()
+    turn, due = threading.Lock(), 0
+    end = time.monotonic() + 15
+
+    def pace(method, path):
+        nonlocal due
+        if method == "GET" and "/blobs/" in path:
+            with turn:
+                now = time.monotonic()
+                due = max(due, now) + 1 / 160
+                wait = due - now
+            time.sleep(wait)
+
+    def read(client):
+        time.sleep(client / 50)
+        wire, gets = connect(node), [("GET", f"{client}/{n}") for n in range(each)]
+        wire.send(frames(gets[:depth]))
+        for following in range(depth, depth + each):
+            if isinstance(reply := wire.read(), Failure) and "in time" in reply.text:
+                return reply
+            if time.monotonic() > end:
+                break
+            wire.send(frames(gets[following : following + 1]))
+        return None
+
+    proxy.intercept = pace
+    with ThreadPoolExecutor(clients) as pool:
+        assert [end for end in pool.map(read, range(clients)) if end is not None] == []
+
+
+@pytest.mark.xfail(reason="a list is charged to no budget while it is gathered")
+def test_lists_of_clients_keep_within_the_buffers(start_cluster, connect):
+    buffers_mib = 16
+    [node] = start_cluster(nodes=1, cache_disk=0, client_buffers=f"{buffers_mib}MiB").nodes
+    process = Path("/proc", str(node.process.pid))
+    if "jemalloc" not in (process / "maps").read_text():
+        pytest.skip("a sanitizer's allocator keeps what is freed")
+
+    def peak_kib():
+        return int(re.search(r"VmHWM:\s*(\d+)", (process / "status").read_text())[1])
+
+    wires = [connect(node) for _ in range(900)]
+    assert all(wire("PING") == "PONG" for wire in wires)
+    before = peak_kib()
+    node.pause()  # So that the requests arrive together.
+    for wire in wires:
+        wire.send(frame("CLIENT", "LIST"))
+    node.resume()
+    for wire in wires:
+        wire.read()
+    assert (peak_kib() - before) / 1024 < 2 * buffers_mib
