@@ -22,6 +22,7 @@ describes it as it is now.
 - [Deputies: fresh reads that wait for neither the store nor a clock](deputies.md)
 - [Asking whether an object exists, and sending a create only once](proof-of-absence.md)
 - [Latches: proof from objects that are present](latches.md)
+- [What proof from present objects costs](cost-of-present-proof.md)
 - [Reported absence](reported-absence.md)
 - [How records reach 64 nodes](replication.md)
 - [What makes a failover short](failover.md)
