@@ -187,6 +187,7 @@ std::optional<Stamping> ClusterClock::Stamp(const std::vector<Verdict>& verdicts
   const auto commit = std::ranges::find_if(
       verdicts, [this](const Verdict& verdict) { return verdict.receipt.ts > stamped_; });
   stamped_ = last_;
+  ran_a_batch_ = true;
   return readings_.Close(commit == verdicts.end() ? last_ : commit->receipt.ts, last_, wall);
 }
 
@@ -200,9 +201,10 @@ void ClusterClock::OnConfirmed(ClusterTime closed, bool last) {
 
 std::optional<TimeSpan> ClusterClock::TakeStandstill() {
   const Timestamp now = Read().steady();
-  const Timestamp from = ran_until_ + (std::exchange(has_run_, true) ? kLongestSilence : 0s);
+  const Timestamp from = ran_until_ + (ran_a_batch_ ? kLongestSilence : 0s);
   if (now <= from) return std::nullopt;
   ran_until_ = now;
+  ran_a_batch_ = false;
   return TimeSpan{from, now};
 }
 

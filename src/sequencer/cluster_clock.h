@@ -65,9 +65,9 @@ class ClusterClock {
   // How far it began behind this node's wall clock. To make that up at once is no leap.
   Duration began_behind_{};
   Timestamp frozen_ts_;
-  // The steady time of the last batch or standstill, and whether this leader's.
+  // The steady time of the last batch or standstill, and whether it was this leader's batch.
   Timestamp ran_until_;
-  bool has_run_ = false;
+  bool ran_a_batch_ = false;
   Instant warned_at_ = kLongAgo;
   TaskScope listing_;
 };
