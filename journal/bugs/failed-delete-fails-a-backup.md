@@ -1,6 +1,6 @@
 # One failed delete failed a backup that had counted, and every later one
 
-State: fixed
+State: fixed, but for an old manifest that cannot be deleted
 
 Cost: none
 
@@ -12,3 +12,5 @@ A model-made test of backups made one old manifest undeletable. The backup exite
 If it cannot, it fails, and says that it is saved but may not count.
 
 **Test.** `test_garbage_that_cannot_be_deleted_fails_no_backup` in `tests/e2e/backup/test_backup_garbage.py`.
+
+That let [a worse bug](undeleted-manifest-restores-old-backup.md) in, so for manifests it was undone.

@@ -55,6 +55,19 @@ Task<Status> Retire(Store& store, std::vector<std::string> manifests) {
   co_return kOk;
 }
 
+// An older manifest is no mere garbage, since it would pass for the newest if a root were lost.
+Task<Status> CheckRetired(Store& store, std::vector<CheckpointRef> saved, CheckpointRef own) {
+  for (const CheckpointRef ref : saved) {
+    if (ref.id >= own.id) continue;
+    CO_ASSIGN_OR_RETURN(const bool stays, co_await store.Exists(ManifestName(ref), Lane::kBulk));
+    if (stays) {
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "no later backup is safe until {} can be deleted", ManifestName(ref));
+    }
+  }
+  co_return kOk;
+}
+
 }  // namespace
 
 Manifest Renumbered(Manifest manifest) {
@@ -81,6 +94,7 @@ Task<Result<bool>> SweepIfUnrivalled(Backups backups) {
   if (std::ranges::any_of(saved, is_rival)) co_return false;
   // Garbage that stays costs only room, so it fails no backup.
   if (const Status swept = co_await Sweep(backups.checkpoint); !swept.ok()) {
+    CO_RETURN_IF_ERROR(co_await CheckRetired(*storage.store, saved, own));
     spdlog::warn("some of the backup store's garbage stays for now: {}", swept.error().message);
   }
   co_return true;

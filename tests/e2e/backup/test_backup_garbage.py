@@ -33,7 +33,9 @@ def test_an_overtaken_backup_deletes_what_it_wrote(serve, proxy, folder):  # noq
 def test_garbage_that_cannot_be_deleted_fails_no_backup(serve, tmp_path):  # noqa: F811
     node, backups = serve(), tmp_path / "backups"
     back_up(node, backups)
-    [stuck] = (backups / "manifests").iterdir()
+    stuck = backups / "blobs" / f"{1:016x}-{7:016x}"
+    stuck.parent.mkdir(exist_ok=True)
+    stuck.write_bytes(b"garbage")
     command = ("backup", "--node", node.address, "--to", backups, "--keep=1")
     for value in range(2):
         node.call("PUT", "key", value)
@@ -41,6 +43,18 @@ def test_garbage_that_cannot_be_deleted_fails_no_backup(serve, tmp_path):  # noq
         assert (done.returncode, "garbage stays" in done.stderr) == (0, True), done.stderr
     varve("restore", "--from", backups, "--store", tmp_path / "restored")
     assert serve(tmp_path / "restored").digest() == node.digest()
+
+
+def test_no_backup_succeeds_while_an_older_manifest_stays(serve, tmp_path):  # noqa: F811
+    node, backups = serve(), tmp_path / "backups"
+    back_up(node, backups)
+    [stuck] = (backups / "manifests").iterdir()
+    command = ("backup", "--node", node.address, "--to", backups)
+    for value in range(2):
+        node.call("PUT", "key", value)
+        done = with_mounts(f"mount --bind {stuck} {stuck}", *command)
+        assert (done.returncode, stuck.name in done.stderr) == (1, True), done.stderr
+    back_up(node, backups)
 
 
 def leave_free(disk, size):
