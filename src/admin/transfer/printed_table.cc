@@ -12,16 +12,21 @@ std::optional<PrintedTable> PrintedTable::Of(const CsvHeader& header, std::strin
       rule.find_first_not_of("-+|: \t") != std::string_view::npos) {
     return std::nullopt;
   }
+  // A rule that marks no columns only underlines the header of a CSV file.
+  if (header.names.size() > 1 && rule.find_first_of("+|") == std::string_view::npos)
+    return std::nullopt;
   PrintedTable table;
+  table.indent_ = rule.find_first_not_of(' ');
   table.columns_ = header.names.size();
-  table.framed_ = header.names.front().empty();
+  table.framed_ = header.names.front().empty() || rule.ends_with('+') || rule.ends_with('|');
   table.markdown_ = rule.find('|') != std::string_view::npos;
   return table;
 }
 
 Result<std::vector<std::string>> PrintedTable::Split(std::string_view text, uint64_t line) const {
   // With one column there are no bars, and psql marks a row of text by a single blank before it.
-  if (columns_ == 1 && text.find_first_not_of(' ') != 1) return std::vector<std::string>();
+  if (columns_ == 1 && text.find_first_not_of(' ') != indent_ + 1)
+    return std::vector<std::string>();
   std::vector<std::string> cells(1);
   for (const char byte : text) {
     if (byte != '|') {

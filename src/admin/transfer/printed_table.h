@@ -24,7 +24,8 @@ class PrintedTable {
 
  private:
   size_t columns_ = 0;  // With the nameless one before a frame's first bar.
-  bool framed_ = false;
+  size_t indent_ = 0;
+  bool framed_ = false;  // A bar ends each row.
   bool markdown_ = false;
 };
 

@@ -60,6 +60,30 @@ def test_two_tables_may_be_joined(load, draw):
     assert (done.returncode, rows) == (0, {"1": "a"} | ROWS), done.stderr
 
 
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ('"id"|"note"\n--------\n"1"|"a"\n', {"1": "a"}),
+        ("id|note\n-------\n1|a\n# 2|b\n----|----\n", {"1": "a"}),
+        (
+            "      id\n    ------\n     A1\n     New York\n    (2 rows)\n",
+            {"A1": None, "New York": None},
+        ),
+        ("id|note|\n--+----+\n 1|a   |\n", {"1": "a"}),
+    ],
+    ids=["underlined", "commented", "indented", "closed"],
+)
+def test_other_layouts_keep_their_rows(load, text, expected):
+    done, rows = load(text)
+    assert (done.returncode, rows) == (0, expected), done.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/printed-tables-still-misread.md")
+def test_a_cell_of_two_lines_is_kept_or_refused(load):
+    done, rows = load(mysql({"1": "Keep dry\nDo not stack"}))
+    assert done.returncode == 2 or rows == {"1": "Keep dry\nDo not stack"}
+
+
 def test_psql_prints_one_column_with_no_bars(load):
     done, rows = load('  id\n------\n "a"\n # 7\n 12"\n(3 rows)\n')
     assert (done.returncode, set(rows)) == (0, {'"a"', "# 7", '12"'}), done.stderr
