@@ -13,6 +13,10 @@ constexpr Duration kRenewalCheckInterval = 1s;
 
 Status Renew(const TlsContext& tls, const TlsOptions& files, const std::string& host) {
   ASSIGN_OR_RETURN(const TlsContextPtr renewed, TlsContext::Load(files));
+  // A node whose certificate is trusted may have peers, whatever a lone one could do without.
+  if (tls.CheckOwnCertificate(host).ok() && files.authority_file.empty()) {
+    RETURN_IF_ERROR(renewed->CheckOwnCertificate(host));
+  }
   RETURN_IF_ERROR(CheckCertificate(*renewed, files, host));
   tls.ReplaceWith(*renewed);
   spdlog::info("new connections use the renewed TLS certificate {}",

@@ -84,6 +84,22 @@ def test_a_renewed_certificate_is_taken_up_unless_peers_would_refuse_it(secured,
     assert cluster.add_node().call("PUT", "key", "value")
 
 
+def test_a_certificate_that_the_system_trusts_is_not_swapped_for_one_that_it_does_not(
+    start_cluster, certify, monkeypatch
+):
+    options = certify("good")
+    authority = str(options.pop("tls_ca"))
+    monkeypatch.setenv("SSL_CERT_FILE", authority)
+    [node] = start_cluster(
+        1, client_options={"ssl": True, "ssl_ca_certs": authority}, **options
+    ).nodes
+    unsigned = certify("unsigned", signed=False)
+    for option in options:
+        unsigned[option].replace(options[option])
+    wait_until(lambda: "self-signed" in node.log())
+    assert node.client().ping()
+
+
 @pytest.mark.parametrize(
     ("flaw", "cause"),
     [({"signed": False}, "self-signed"), ({"host": "DNS:other.test"}, "mismatch")],
