@@ -28,4 +28,4 @@ A model that wrote none of them read the changes from `dc27ab18` to `f1893562`.
 
 The first three rows were then mended as advised: one seed in eight begins without latches, the store's fault is as it was, and only MinIO gets the longer time.
 
-Nobody has reviewed one later change. `test_every_form_of_when_reads_its_moment` gave a write's timestamp as a date, and now takes the date from the true time.
+Nobody has reviewed two later changes. `test_garbage_that_cannot_be_deleted_fails_no_backup` holds a blob in place, and no longer [a manifest](bugs/undeleted-manifest-restores-old-backup.md). `test_every_form_of_when_reads_its_moment` gave a write's timestamp as a date, and now takes the date from the true time.

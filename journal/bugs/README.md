@@ -6,29 +6,41 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
 | [Backups can keep getting `FULL` in a store that is under half full](backup-needs-more-room.md) | open | none yet |
+| [A node replaced a good certificate with one that peers refuse](bad-renewal-replaces-good-certificate.md) | partly fixed | none |
+| [A crowd of `CLIENT LIST`s takes memory that nothing counts](client-list-crowd.md) | open | none yet |
 | [Some dates are still inexact or refused](dates-that-are-not-exact.md) | open | none yet |
+| [Deleted values can stay in a quiet store for good](deleted-data-never-freed.md) | open | none yet |
+| [Scans of small documents fail where they should be slowed](document-scans-fail-together.md) | open | none yet |
 | [An export that is cut between two rows looks whole](export-cut-between-rows.md) | open | none |
 | [A failover takes far more than a dozen requests](failover-takes-thirty-requests.md) | open | none yet |
 | [On a MinIO with no inodes left, failovers stop sooner than in 0.3.0](full-inodes-end-failovers-sooner.md) | open | none yet |
 | [`import` stores another header, or free text, among keys that are words](import-stores-words-as-keys.md) | open | none |
 | [A library that reconnects inside `MULTI` applies the rest as single writes](ioredis-loses-multi.md) | open | none yet |
+| [The last read of a fixed batch is refused in an overload](last-read-of-a-batch-refused.md) | open | none yet |
 | [Deputies over 5 ms away make steady reads stop the log](late-deputy-floods-looks.md) | open | none yet |
 | [A held copy of a `repin` can undo a later one](late-repin-shortens-a-pin.md) | open | none yet |
 | [A reset of a deputy's link ends fresh reads in a stall](link-reset-ends-reads-in-stall.md) | open | none yet |
 | [A running client is locked out once all its nodes advertise other names](login-locks-client-out.md) | open. It came with the fix of [a worse bug](status-page-gives-password-away.md). | none |
 | [A directory that loses its last records is served in silence](lost-tail-with-no-note.md) | open | none yet |
 | [MinIO destroys what it wrote without one drive, if another is replaced before it has healed](minio-purges-unhealed-objects.md) | open | none yet |
+| [Backups cannot be read on a disk that an error has made read-only](no-restore-from-failed-disk.md) | open | none yet |
 | [Followers dismiss a sound panel in a store with no room](no-room-dismisses-deputies.md) | open | none yet |
+| [An overloaded store costs scans that need only memory](overload-refuses-scans-of-memory.md) | open | none yet |
+| [`import` misreads some printed tables](printed-tables-still-misread.md) | partly fixed | none |
+| [A nearly full store keeps its reserve from a purge](purge-never-gets-the-reserve.md) | open | none yet |
+| [A store that a quick load filled stays full](quick-load-leaves-store-full.md) | open | none yet |
 | [A write that timed out within 0.5 s replaced a newer one](quick-timeout-write-lands-on-newer.md) | partly fixed. Left are a timeout under 0.1 s, a write that is queued for an overloaded leader, a proxy that takes the replies, and a transaction that was reading when its absent key was deleted | after a late half-close, writes wait for a round trip. Those that were uploading or looking up a key, or behind one that was, get `LAGGING`, as in 0.2.0. |
 | [Reads make a slow store seem too slow for the lease](reads-make-store-seem-slow.md) | open | none yet |
 | [Eight elections in a row that are cut short leave no leader on MinIO](rounds-run-out.md) | open. It came with the fix of [a worse bug](false-miss-loses-writes.md). | none |
 | [Refused writes end fresh reads in a stall, despite deputies](stall-under-writes-stops-reads.md) | open | none yet |
 | [A node that starts while a link inside MinIO is cut stays down](start-during-cut-link-exits-2.md) | open | none yet |
+| [Pipelines of a steady depth time out in a mild overload](steady-pipelines-time-out.md) | open | none yet |
 | [Tests that failed beside a starved MinIO](tests-that-need-a-quick-minio.md) | two tests are mended, and two failures are not traced | none |
 | [An unfinished first backup by the next release shuts this one out](unfinished-next-backup-locks-store.md) | open | none yet |
 | [One follower with no route to its peers deposes a sound leader](unroutable-follower-deposes-leader.md) | open | none yet |
 | [`UPGRADE` forgets an old node when the lead moves](upgrade-forgets-old-node.md) | open | none yet |
 | [An upgrade from 0.2.0 loses the last records if MinIO misses them meanwhile](upgrade-misses-the-end-of-an-old-log.md) | open | none |
+| [`verify` passes a restored store that has lost `origin`](verify-passes-lost-origin.md) | open | none yet |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
@@ -53,7 +65,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Beside a crash, a date lacked acknowledged writes or was refused](date-refused-beside-a-crash.md) | fixed, but for [stores that list whole seconds](dates-that-are-not-exact.md) | about 20 bytes in each batch, and a list in the state |
 | [A date or an age showed a write that landed long after it](date-shows-write-that-landed-later.md) | fixed, but for [writes that land within 0.5 s](dates-that-are-not-exact.md) | a line of the calendar for each late batch |
 | [`export` and `scan` failed on a non-blocking pipe](export-to-nonblocking-pipe.md) | fixed | none |
-| [One failed delete failed a backup that had counted, and every later one](failed-delete-fails-a-backup.md) | fixed | none |
+| [One failed delete failed a backup that had counted, and every later one](failed-delete-fails-a-backup.md) | fixed, but for an old manifest that cannot be deleted | none |
 | [A failed sync, a crash and a power cut left a gap in the log](failed-sync-then-crash.md) | fixed | with no journal, two `fchmod`s for each record, and a copy of one that a reader finds unsynced, which needs room |
 | [MinIO's "not found" cut the log short, and let two nodes lead](false-miss-loses-writes.md) | fixed, for epochs that this release begins | on S3 servers other than Amazon's, one more request in a row for each commit and four or five for each election. While an object that they need is out of sight, writes and failovers wait. |
 | [One false "not found" stopped nodes, or was reported as a rollback or as damage](false-miss-stops-nodes.md) | fixed | on S3 servers other than Amazon's, a store that truly lost an object gives `UNAVAILABLE` and a warning, not `CORRUPT` and an exit |
@@ -90,6 +102,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The Python client could not send a write of about 6,000 bytes](python-write-of-6000-bytes.md) | fixed | writes are packed in Python, even with hiredis, and their values are copied twice |
 | [`RECENT` missed a write that the Python client sent with `execute`](recent-misses-execute.md) | fixed | the first `RECENT` read after an `execute` also sends `NOW`, and so needs a leader |
 | [A node aborted if epoll refused a new connection](refused-watch-aborts-a-node.md) | fixed | none |
+| [Other clients' renewals made a stall use up a pin](renewals-in-a-stall-expire-pins.md) | fixed before its release | none |
 | [A node kept its certificate after a renewal](renewed-certificate-ignored.md) | fixed | three `stat` calls a second, on a node that has a certificate |
 | [`require-watch` gave nil for a transaction that had committed](require-watch-applies-twice.md) | fixed | a program must handle an error where its retry on nil used to do |
 | [A leader went on acknowledging after the store lost its last records](short-rollback-goes-unseen.md) | fixed if the newest records go, and open if a later one is spared | one more look for each record, beside the look at the gate |
@@ -103,6 +116,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Cluster tests began before the leader's first record](tests-begin-before-the-first-record.md) | not a bug of the product, and the tests are mended | none |
 | [A token expired before its write had landed](token-expires-in-a-stall.md) | fixed | tokens are kept longer by the length of each stall |
 | [Two backups at once could destroy their store on MinIO](two-backups-replace-a-root.md) | fixed | about 20 more small requests for each root of a backup, with three readings of its manifest, and one more root after a race |
+| [After a failed delete, a lost root made `restore` give an older backup](undeleted-manifest-restores-old-backup.md) | fixed before its release | backups fail while an older manifest cannot be deleted |
 | [After one server of MinIO had been down, another's outage left no leader](unhealed-latches-hold-up-a-failover.md) | fixed before its release | the leader sends two more `HEAD`s a second, on stores with latches |
 | [The upgrade broke a live pin in a store that 0.2.0 had made](upgrade-refuses-pinned-past.md) | fixed | none |
 | [An overlay that ignores syncs was accepted](volatile-overlay-accepted.md) | fixed | none |
