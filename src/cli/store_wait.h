@@ -32,7 +32,8 @@ inline Task<bool> IsHalfMadeOrEmptied(Store& store) {
   const auto is_a_clusters = [](const ObjectInfo& object) {
     const std::string top = object.name.substr(0, object.name.find('/'));
     return absl::StrContains(
-        " anchors blobs cluster complaints deltas epochs latches log manifests origin probes reserve roots "
+        " anchors blobs cluster complaints deltas epochs latches log manifests origin probes "
+        "reserve roots "
         "tables ",
         " " + top + " ");
   };

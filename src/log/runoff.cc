@@ -30,7 +30,8 @@ Task<Result<uint64_t>> Runoff::Read(const std::string& name) {
 }
 
 Task<Result<Copies>> Runoff::Raise(Latch latch) {
-  return Insist<Copies>([this, latch] { return WriteLatch(store_, cluster_, LatchName(latch), 1); });
+  return Insist<Copies>(
+      [this, latch] { return WriteLatch(store_, cluster_, LatchName(latch), 1); });
 }
 
 Task<Status> Runoff::Enter() {
@@ -121,7 +122,8 @@ Task<Result<std::optional<Record>>> Runoff::Choose(Record own) {
 // Every earlier turnstile is raised too, since one that only seemed to be could still let the round
 // before it choose.
 Task<Status> Runoff::Win(Record own) {
-  for (; raised_ <= round_; ++raised_) CO_RETURN_IF_ERROR(co_await Raise(rounds_[raised_].turnstile));
+  for (; raised_ <= round_; ++raised_)
+    CO_RETURN_IF_ERROR(co_await Raise(rounds_[raised_].turnstile));
   CO_ASSIGN_OR_RETURN(const uint64_t entrant, co_await Read(EntrantName(rounds_[round_])));
   if (entrant != name_) {
     stage_ = Stage::kOutside;

@@ -264,7 +264,8 @@ Task<Result<Tailer::Found>> Tailer::OnMissing(Instant asked_at, Extent reached_t
 
 Task<bool> Tailer::IsProvedEnd() {
   if (next_.epoch.number == 0 && first_turnstile_) {
-    const Result<uint64_t> raised = co_await ReadLatch(store_, cluster_, LatchName(*first_turnstile_));
+    const Result<uint64_t> raised =
+        co_await ReadLatch(store_, cluster_, LatchName(*first_turnstile_));
     co_return raised.ok() && *raised == 0;
   }
   const std::optional<Latches> latches = last_latches();
