@@ -75,6 +75,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The guesses about late writes refused good ones](good-writes-taken-for-abandoned.md) | fixed, except for a close after 0.5 s without a reply, or behind a `DIGEST` | a stock client that times out within 0.5 s, on a node that meets no fault, had its waiting writes applied, until [a later fix](quick-timeout-write-lands-on-newer.md) |
 | [With deputies, `status` said healthy while the store was down](healthy-while-no-write-commits.md) | fixed | none |
 | [On a MinIO 0.95 s away, a write to an idle cluster got UNKNOWN](heartbeats-bunch-on-a-slow-store.md) | fixed before its release | none |
+| [A write that was held after a pause could take over 4 s](held-write-outlasts-four-seconds.md) | fixed | such a write has up to 0.75 s less to get its verdict |
 | [A leader that missed the newest roots left a store on which no node started](hidden-root-outranks-later-ones.md) | fixed | on S3 servers other than Amazon's, a create, a listing and a delete for each checkpoint, and up to one listing in 2 s for each node |
 | [With MinIO's drives away in turn, `restore` gave an older backup as the latest](hidden-root-restores-an-older-backup.md) | fixed | one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it |
 | [`init`, `restore` and `backup` replaced a store that absent drives hid](hidden-store-taken-for-empty.md) | fixed, but open where a proxy or virtual addressing hides both MinIO's quorums and its drives | no store is made in MinIO while one of its drives is away |

@@ -14,6 +14,7 @@ namespace {
 
 // A node that has had no reply for this long may be unknown to the leader.
 constexpr Duration kLeaderSilence = 1s;
+constexpr Duration kAtOnce = 100ms;
 
 // The size from which this commit's values go to a blob.
 size_t SeparationThreshold(const Proposal& proposal, const NodeShared& node) {
@@ -100,10 +101,11 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
                         .arrived = arrived_.value_or(now),
                         .client_wait = client_wait_};
   Proposal& proposal = submission.proposal;
+  const auto [waited, waited_until] = std::exchange(waited_, {0s, kLongAgo});
+  const Duration time_left = kRequestTimeout - (now < waited_until + kAtOnce ? waited : 0s);
   // Its turn comes only after the writes before it.
-  const Instant turn_deadline = unanswered_.size() > 1
-                                    ? std::max(last_deadline_, now + kRequestTimeout)
-                                    : now + kRequestTimeout;
+  const Instant turn_deadline =
+      unanswered_.size() > 1 ? std::max(last_deadline_, now + kRequestTimeout) : now + time_left;
   const Duration transfer = TransferTime(proposal.bytes());
   submission.deadline = turn.latest = last_deadline_ =
       std::min(turn_deadline + transfer, now + kTransferTimeout);

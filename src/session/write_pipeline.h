@@ -50,6 +50,8 @@ class WritePipeline {
   // written since now, as the client may have done after a timeout.
   void YieldToNewerWrites();
   void OnClientWaits() { yields_after_.reset(); }
+  // A write that is submitted at once has already spent this much of its time.
+  void CountWait(Duration waited) { waited_ = {waited, Now()}; }
   bool may_be_abandoned() const { return client_wait_->closed_at.load() != Instant::max(); }
   bool abandoned() const { return client_wait_->gave_up; }
 
@@ -109,6 +111,7 @@ class WritePipeline {
   uint64_t let_go_before_yielding_ = 0;
   std::list<Turn> turns_;
   std::optional<Instant> arrived_;
+  std::pair<Duration, Instant> waited_{0s, kLongAgo};  // And until when.
   Instant last_deadline_ = kLongAgo;
   PipelineDepth unanswered_;
   Signal drained_;

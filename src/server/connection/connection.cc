@@ -385,10 +385,12 @@ Task<> Connection::PumpNextTurn() {
 Task<> Connection::HoldWrites() {
   Client& client = interpreter_.client();
   client.may_be_gone = true;
+  int looks = 0;
   stream_.ResumeReading();
   for (Backoff backoff(1ms, 20ms); guard_.holds_writes() || close_in_doubt_;) {
     if (guard_.holds_writes()) {
       co_await Sleep(LateWriteGuard::kLateCloseTime);
+      ++looks;
       guard_.OnHoldLook(Now(), progress(stream_.UnreadBytes()));
     } else {
       co_await backoff.Wait();
@@ -396,6 +398,8 @@ Task<> Connection::HoldWrites() {
     }
   }
   client.session.OnClientWaits();
+  // The promised 4 s have room for one look. A hold has four, unless a new pause prolongs it.
+  client.session.CountWait(std::clamp(looks - 1, 0, 3) * LateWriteGuard::kLateCloseTime);
   client.may_be_gone = false;
   NoteIfSocketDrained();
   Pump();
