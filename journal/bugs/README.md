@@ -36,6 +36,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node that starts while a link inside MinIO is cut stays down](start-during-cut-link-exits-2.md) | open | none yet |
 | [Pipelines of a steady depth time out in a mild overload](steady-pipelines-time-out.md) | open | none yet |
 | [Tests that failed beside a starved MinIO](tests-that-need-a-quick-minio.md) | two tests are mended, and two failures are not traced | none |
+| [Three of 7,500 fresh seeds fail](three-fresh-seeds.md) | open, and not traced | none yet |
 | [An unfinished first backup by the next release shuts this one out](unfinished-next-backup-locks-store.md) | open | none yet |
 | [One follower with no route to its peers deposes a sound leader](unroutable-follower-deposes-leader.md) | open | none yet |
 | [`UPGRADE` forgets an old node when the lead moves](upgrade-forgets-old-node.md) | open | none yet |
