@@ -20,4 +20,11 @@ Varve ignored that.
 
 A sighting is forgotten after a minute. Otherwise a follower that had once seen a rule would exit on taking the lead, long after the rule was removed.
 
-**Tests.** `tests/e2e/durability/test_expiry_rules.py`, with real rules on MinIO, and `Trial.RefusesABucketThatWouldExpireWhatItCreates`.
+**Later,** a rule for objects over 1 MB was shown to pass `init` on a real MinIO, and no header names a rule that archives. So the first option was added after all, before the others, at one more request a trial.
+A key without the permission is left with the headers. Sizes are not matched, since Varve's objects have every size.
+
+**What no client can prevent.** A rule may fall due at the moment it is set, and while no node runs. Nothing that a node does can come between the two. Rewriting all objects to keep them young fails against
+a rule with a date, or with fewer days than the rewriting takes. On MinIO, a rule with a past date took a live table from a stopped cluster at once. That is
+`test_a_new_rule_that_is_already_due_loses_no_table`, which is expected to fail. Only a backup in another bucket, or a policy that denies `s3:PutLifecycleConfiguration`, guards against it.
+
+**Tests.** `Lifecycle.OnlyARuleThatCanReachTheStoresObjectsCounts`, `Trial.RefusesABucketThatWouldArchiveItsObjects`, `tests/e2e/durability/test_expiry_rules.py`, with real rules on MinIO, and `Trial.RefusesABucketThatWouldExpireWhatItCreates`.

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <functional>
 
-#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
 #include "catalog/roots.h"
 #include "store/absence.h"
 #include "store/store.h"
+#include "store/top_names.h"
 
 namespace varve {
 
@@ -30,12 +30,7 @@ inline Task<Status> AwaitFirstRoot(Store& store) {
 inline Task<bool> IsHalfMadeOrEmptied(Store& store) {
   const auto objects = co_await store.List("", "", Lane::kLog);
   const auto is_a_clusters = [](const ObjectInfo& object) {
-    const std::string top = object.name.substr(0, object.name.find('/'));
-    return absl::StrContains(
-        " anchors blobs cluster complaints deltas epochs latches log manifests origin probes "
-        "reserve roots "
-        "tables ",
-        " " + top + " ");
+    return std::ranges::any_of(kTopNames, std::bind_front(IsAtOrUnder, object.name));
   };
   co_return objects.ok() && std::ranges::all_of(*objects, is_a_clusters);
 }

@@ -16,6 +16,10 @@ constexpr Duration kPatience = 2s;
 constexpr int kRacers = 4;
 constexpr int kRacesInHeat = 8;
 
+constexpr int kRetrials = 3;
+constexpr Duration kRetrialPause = 3s;
+constexpr int kHeatsToClear = 16;
+
 Error Unsafe(std::string_view fault) {
   return MakeError(ErrorCode::kInvalid,
                    "the store {}, so two leaders could overwrite each other's commits: use a store "
@@ -23,9 +27,12 @@ Error Unsafe(std::string_view fault) {
                    fault);
 }
 
+bool FaultsMayPass(const Store& store, const TrialOptions& trial) {
+  return trial.passed_before && AbsenceIn(store) == Absence::kReported;
+}
+
 ErrorCode CodeForMiss(const Store& store, const TrialOptions& trial) {
-  const bool may_pass = trial.passed_before && AbsenceIn(store) == Absence::kReported;
-  return may_pass ? ErrorCode::kNotFound : ErrorCode::kInvalid;
+  return FaultsMayPass(store, trial) ? ErrorCode::kNotFound : ErrorCode::kInvalid;
 }
 
 // Makes up a name, and adds it to those that the trial must delete.
@@ -133,9 +140,7 @@ Task<Status> CheckDeleted(Store& store, const std::vector<std::string>& names) {
                   "grow: check the prefix for unusual characters, or use another store"};
 }
 
-}  // namespace
-
-Task<Status> TryOutStore(Store& store, TrialOptions trial) {
+Task<Status> TryOnce(Store& store, TrialOptions trial) {
   std::vector<std::string> names;
   TaskScope scope;
   std::vector<Future<Status>> checks;
@@ -146,10 +151,32 @@ Task<Status> TryOutStore(Store& store, TrialOptions trial) {
   const bool lists = trial.lists && verdict.ok();
   if (lists) verdict = co_await CheckAllAreListed(store, trial, names);
   const Status deleted = co_await store.Delete(names);
-  if (!verdict.Is(ErrorCode::kInvalid)) CO_RETURN_IF_ERROR(co_await store.CheckServer());
   CO_RETURN_IF_ERROR(verdict);
   CO_RETURN_IF_ERROR(deleted);
   co_return lists ? co_await CheckDeleted(store, names) : kOk;
+}
+
+// MinIO misjudges creates for a moment when its view of its drives changes. A store that always may
+// is told from that by many more races than it first failed.
+Task<Status> Retry(Store& store, TrialOptions trial, Error fault) {
+  trial.heats = kHeatsToClear;
+  for (int retrial = 0; retrial < kRetrials; ++retrial) {
+    co_await Sleep(kRetrialPause);
+    const Status tried = co_await TryOnce(store, trial);
+    if (!tried.Is(ErrorCode::kInvalid)) co_return tried;
+  }
+  co_return fault;
+}
+
+}  // namespace
+
+Task<Status> TryOutStore(Store& store, TrialOptions trial) {
+  Status verdict = co_await TryOnce(store, trial);
+  if (verdict.Is(ErrorCode::kInvalid) && FaultsMayPass(store, trial)) {
+    verdict = co_await Retry(store, trial, verdict.error());
+  }
+  if (!verdict.Is(ErrorCode::kInvalid)) CO_RETURN_IF_ERROR(co_await store.CheckServer());
+  co_return verdict;
 }
 
 }  // namespace varve

@@ -110,6 +110,21 @@ TEST_F(S3Endpoint, SilenceEndsConnectionsThatPrecededTheFirstLookup) {
   EXPECT_EQ(route().number, after_silence) << "there is no other address to try";
 }
 
+TEST_F(S3Endpoint, AnotherSampleOfManyAddressesEndsNoConnection) {
+  const auto endpoint = std::make_shared<Endpoint>(fmt::format("http://{}", FakeResolver::kName));
+  Instant now = Clock::now();
+  const auto route_after = [&](const std::vector<std::string>& answer) {
+    FakeResolver::Answer(answer);
+    now += 2min;
+    EXPECT_TRUE(
+        Eventually([&] { return endpoint->CurrentRoute(now).addresses.ends_with(answer.back()); }));
+    return endpoint->route_number();
+  };
+  const uint64_t first = route_after({"127.0.0.3", "127.0.0.4"});
+  EXPECT_EQ(route_after({"127.0.0.5", "127.0.0.6"}), first);
+  EXPECT_NE(route_after({"127.0.0.7"}), first);
+}
+
 TEST_F(S3Endpoint, LookupThatHangsHoldsUpNoNewConnection) {
   FakeResolver::Answer({kHealthy});
   BlockingStore store = Connect();

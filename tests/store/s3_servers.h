@@ -38,6 +38,8 @@ struct S3Variables {
   Variable secret_key{"AWS_SECRET_ACCESS_KEY", kSecretKey};
   Variable token{"AWS_SESSION_TOKEN", ""};
   Variable region{"AWS_REGION", ""};
+  Variable default_region{"AWS_DEFAULT_REGION", ""};
+  Variable unsynced{"VARVE_ACCEPT_NO_JOURNAL", "yes"};
   Variable addressing{"VARVE_S3_ADDRESSING", ""};
   Variable syncs{"VARVE_S3_SYNCS", "yes"};
   Variable no_proxy{"no_proxy", "*"};

@@ -40,6 +40,36 @@ TEST(S3Settings, AddressingFollowsTheEndpointAndTheBucketsName) {
             "https://b.localhost/cluster");
 }
 
+TEST(S3Settings, TheDefaultRegionAndItsPartitionChooseTheHost) {
+  EXPECT_EQ(UrlOf(Parse("s3://b", {{"AWS_DEFAULT_REGION", "cn-north-1"}})),
+            "https://b.s3.cn-north-1.amazonaws.com.cn/cluster");
+  EXPECT_EQ(Parse("s3://b", {{"AWS_DEFAULT_REGION", "x"}, {"AWS_REGION", "y"}})->region, "y");
+}
+
+TEST(S3, ARedirectNamesTheBucketsRegion) {
+  for (Response redirect :
+       {Response::Failure(301, "PermanentRedirect"), Response::Failure(307, "TemporaryRedirect")}) {
+    redirect.headers["x-amz-bucket-region"] = "eu-west-2";
+    const MockS3 server(Script{redirect});
+    EXPECT_THAT(Connect().Text("a"), HasSubstr("eu-west-2"));
+  }
+}
+
+TEST(S3, APolicysDenialIsNotBlamedOnMissingPermissions) {
+  const MockS3 server(Script{{403,
+                              "<Error><Code>AccessDenied</Code><Message>not authorized, with an "
+                              "explicit deny in a resource-based policy</Message></Error>"}});
+  EXPECT_THAT(Message(Connect().Create("a", "b")), HasSubstr("x-amz-server-side-encryption"));
+}
+
+TEST(S3, ManyDeletesLeaveMostOfAmazonsRateToTheLog) {
+  const MockS3 server(Script{{200, "<DeleteResult/>"}});
+  BlockingStore store = Connect();
+  const auto began = std::chrono::steady_clock::now();
+  EXPECT_TRUE(store.Wait(store.async().Delete(std::vector<std::string>(2001, "a"))).ok());
+  EXPECT_GE(std::chrono::steady_clock::now() - began, 2s);
+}
+
 TEST(S3Settings, BadSettingsAreNamed) {
   EXPECT_THAT(Message(Parse("s3://")), HasSubstr("names no bucket"));
   EXPECT_THAT(Message(Parse("s3://b--usw2-az1--x-s3")), HasSubstr("directory bucket"));

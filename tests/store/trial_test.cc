@@ -41,6 +41,7 @@ class Trial : public testing::Test {
       const std::string key = request.target.substr(std::string_view("/bucket").size() + 1);
       if (request.target.find("list-type") != std::string::npos) return Listing();
       if (request.target.starts_with("/minio/")) return Response{404};
+      if (request.target.ends_with("?lifecycle=")) return rules_;
       if (request.method == "GET") return Response{200, objects_.at(key)};
       if (request.method == "HEAD") return Response{objects_.contains(key) ? head_status_ : 404};
       if (request.method == "POST") {
@@ -69,6 +70,7 @@ class Trial : public testing::Test {
   }
 
   std::map<std::string, std::string> objects_;
+  Response rules_ = Response::Failure(403, "AccessDenied");
   std::string deletes_;
   int head_status_ = 200;  // For an object that exists.
   std::string said_to_sync_;
@@ -116,6 +118,47 @@ TEST_F(Trial, RefusesABucketThatWouldExpireWhatItCreates) {
                 return response;
               }),
               AllOf(HasSubstr("lifecycle rule"), HasSubstr("tidy-up")));
+}
+
+std::string Rule(std::string_view filter, std::string_view action,
+                 std::string_view status = "Enabled") {
+  return fmt::format(R"(<LifecycleConfiguration xmlns="http://s3.amazonaws.com/doc/2006-03-01/">)"
+                     "<Rule><ID>tidy-up</ID><Status>{}</Status><Filter>{}</Filter>{}</Rule></"
+                     "LifecycleConfiguration>",
+                     status, filter, action);
+}
+
+std::string MoveTo(std::string_view storage_class) {
+  return fmt::format("<Transition><Days>9</Days><StorageClass>{}</StorageClass></Transition>",
+                     storage_class);
+}
+
+TEST_F(Trial, RefusesABucketThatWouldArchiveItsObjects) {
+  rules_ = {200, Rule("", MoveTo("GLACIER_IR"))};
+  EXPECT_EQ(Verdict(), "OK");
+  rules_ = {200, Rule("", MoveTo("STANDARD_IA") + MoveTo("DEEP_ARCHIVE"))};
+  EXPECT_THAT(Verdict(), AllOf(HasSubstr("would archive"), HasSubstr("tidy-up")));
+}
+
+TEST(Lifecycle, OnlyARuleThatCanReachTheStoresObjectsCounts) {
+  const auto refuses = [](std::string_view filter, std::string_view status = "Enabled") {
+    return !CheckLifecycle(Rule(filter, "<Expiration><Days>9</Days></Expiration>", status), "db/")
+                .ok();
+  };
+  for (const char* prefix : {"", "d", "db/", "db/bl", "db/tables/00"}) {
+    EXPECT_TRUE(refuses(fmt::format("<Prefix>{}</Prefix>", prefix))) << prefix;
+  }
+  for (const char* prefix : {"db2/", "db/logs/", "db/cluster2/", "tables/"}) {
+    EXPECT_FALSE(refuses(fmt::format("<And><Prefix>{}</Prefix></And>", prefix))) << prefix;
+  }
+  EXPECT_FALSE(refuses("", "Disabled"));
+  EXPECT_FALSE(refuses("<Tag><Key>a</Key><Value>b</Value></Tag>"));
+}
+
+TEST_F(Trial, RefusesAMinioWhoseProxyHidesItsLayout) {
+  name_ = "MinIO";
+  said_to_sync_ = "yes";
+  EXPECT_THAT(Verdict(), HasSubstr("let any proxy pass /minio/"));
 }
 
 TEST(ExpirySighting, OutlastsTheTimeBetweenTrialsButNotARemovedRule) {

@@ -5,31 +5,69 @@
 #include <sys/sysmacros.h>
 
 #include <array>
-#include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <optional>
 #include <sstream>
 #include <vector>
 
 #include <absl/algorithm/container.h>
-#include <absl/strings/numbers.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+
+#include "store/power_cut.h"
 
 namespace varve {
 namespace {
 
-// The name of the device, such as "sda1", if the directory is on an ext file system.
-std::optional<std::filesystem::path> ExtDevice(const File& directory) {
-  struct statfs file_system{};
-  const Result<struct stat> status = directory.Stat();
-  if (!status.ok() || fstatfs(directory.fd(), &file_system) != 0 ||
-      file_system.f_type != EXT4_SUPER_MAGIC) {
-    return std::nullopt;
+// A line of /proc/self/mountinfo.
+struct Mount {
+  bool Has(std::string_view option) const { return absl::c_linear_search(options, option); }
+
+  std::string device;  // Such as "8:1".
+  std::string point;
+  std::string type;
+  std::vector<std::string> options;  // The file system's own.
+};
+
+std::string ReadMountinfo() {
+  std::ostringstream text;
+  text << std::ifstream("/proc/self/mountinfo").rdbuf();
+  return text.str();
+}
+
+std::vector<Mount> ParseMounts(const std::string& mountinfo) {
+  std::vector<Mount> mounts;
+  for (const auto line : absl::StrSplit(mountinfo, '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (fields.size() < 10) continue;
+    mounts.push_back(
+        {fields[2], "", fields[fields.size() - 3], absl::StrSplit(fields.back(), ',')});
+    absl::CUnescape(fields[4], &mounts.back().point);
   }
+  return mounts;
+}
+
+// Only its device is known, if it is not listed. A subvolume of Btrfs has a device that no mount
+// has, so it is found by its path.
+Mount MountOf(const std::vector<Mount>& mounts, dev_t device, std::string_view path = {}) {
+  const std::string id = fmt::format("{}:{}", major(device), minor(device));
+  Mount nearest{.device = id};
+  for (const Mount& mount : mounts) {
+    if (mount.device == id) return mount;
+    if (mount.type == "btrfs" && mount.point.size() >= nearest.point.size() &&
+        path.starts_with((std::filesystem::path(mount.point) / "").native())) {
+      nearest = mount;
+    }
+  }
+  return nearest;
+}
+
+// The name of its device, such as "sda1".
+std::optional<std::filesystem::path> DeviceName(const Mount& mount) {
   std::error_code unknown;
-  const std::filesystem::path device = std::filesystem::read_symlink(
-      fmt::format("/sys/dev/block/{}:{}", major(status->st_dev), minor(status->st_dev)), unknown);
+  const auto device = std::filesystem::read_symlink("/sys/dev/block/" + mount.device, unknown);
   if (unknown) return std::nullopt;
   return device.filename();
 }
@@ -50,13 +88,73 @@ bool LacksBarriers(const std::filesystem::path& device) {
   return false;
 }
 
-// A start of the machine empties /tmp, though not what is mounted under it.
-bool IsTemporary(const File& directory) {
-  std::error_code unknown;
-  const Result<struct stat> status = directory.Stat();
+// Its path says that it is for a trial, unless a disk of its own is mounted there.
+bool IsTemporary(const std::string& path, uint32_t type, dev_t device) {
   struct stat temporary{};
-  return std::filesystem::canonical(directory.path(), unknown).native().starts_with("/tmp/") &&
-         status.ok() && stat("/tmp", &temporary) == 0 && temporary.st_dev == status->st_dev;
+  const bool is_of_tmp = stat("/tmp", &temporary) == 0 && temporary.st_dev == device;
+  return (path.starts_with("/tmp/") || path.starts_with("/dev/shm/")) &&
+         (is_of_tmp || type == TMPFS_MAGIC);
+}
+
+Status CheckOutlastsPowerCut(std::string_view path, uint32_t type, const Mount& mount) {
+  const auto refuse = [path](std::string_view fault, std::string_view remedy) {
+    return LosesInPowerCut(fmt::format("{} is on a file system that {}", path, fault), remedy);
+  };
+  if (type == TMPFS_MAGIC || type == RAMFS_MAGIC) return refuse("is only in memory", "Use a disk");
+  if (const auto device = DeviceName(mount); device && type == EXT4_SUPER_MAGIC) {
+    if (LacksJournal(*device)) {
+      return refuse("has no journal",
+                    "Use another disk, or add a journal with `tune2fs -j` and mount it again");
+    }
+    if (LacksBarriers(*device))
+      return refuse("is mounted with nobarrier", "Mount it with `barrier`");
+  }
+  // Of Btrfs and old XFS, F2FS, JFS and bcachefs.
+  for (const char* option :
+       {"nobarrier", "fsync_mode=nobarrier", "nointegrity", "journal_flush_disabled"}) {
+    if (mount.Has(option)) {
+      return refuse(fmt::format("is mounted with {}", option), "Mount it without that");
+    }
+  }
+  return kOk;
+}
+
+// A container cannot follow the path of its overlay's upper layer. But an overlay gives that file
+// system's totals as its own, and a container's /etc/hosts is usually mounted from the same one.
+// Disks of one size can share totals, so it is refused only if all that match are unsafe.
+Status CheckUpperLayer(std::string_view path, const struct statfs& overlay,
+                       const std::vector<Mount>& mounts) {
+  Status verdict = kOk;
+  for (const Mount& mount : mounts) {
+    // Others may be slow to answer, or be mounted by the question.
+    constexpr auto kAsked = std::to_array<std::string_view>(
+        {"ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "jfs", "bcachefs", "tmpfs"});
+    struct statfs layer{};
+    if (!absl::c_linear_search(kAsked, mount.type) || statfs(mount.point.c_str(), &layer) != 0 ||
+        layer.f_type == OVERLAYFS_SUPER_MAGIC || layer.f_blocks != overlay.f_blocks ||
+        layer.f_files != overlay.f_files) {
+      continue;
+    }
+    verdict = CheckOutlastsPowerCut(path, layer.f_type, mount);
+    if (verdict.ok()) break;
+  }
+  return verdict;
+}
+
+// These tools leave a mark at the top of each folder that they copy between machines.
+Status CheckNotSynchronised(const File& directory) {
+  std::error_code unknown;
+  for (auto folder = std::filesystem::canonical(directory.path(), unknown);
+       folder.has_relative_path(); folder = folder.parent_path()) {
+    for (const char* mark : {".stfolder", ".dropbox.cache", ".sync/ID"}) {
+      if (!std::filesystem::exists(folder / mark, unknown)) continue;
+      return MakeError(ErrorCode::kInvalid,
+                       "{} is in a folder that a tool synchronises, as {} shows, so two machines "
+                       "could both create one file: use a folder outside it, NFS or s3://",
+                       directory.path(), (folder / mark).native());
+    }
+  }
+  return kOk;
 }
 
 // Whether every change to such a file system passes through this kernel, and so its caches.
@@ -86,16 +184,6 @@ std::string Describe(uint32_t type) {
   }
 }
 
-// The file system's own options, or none if the mount is not listed.
-std::vector<std::string> OptionsOf(std::string_view mountinfo, dev_t device) {
-  const std::string id = fmt::format("{}:{}", major(device), minor(device));
-  for (const auto line : absl::StrSplit(std::string(mountinfo), '\n')) {
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (fields.size() >= 3 && fields[2] == id) return absl::StrSplit(fields.back(), ',');
-  }
-  return {};
-}
-
 }  // namespace
 
 Status CheckMount(const File& directory, bool only_reads) {
@@ -105,9 +193,8 @@ Status CheckMount(const File& directory, bool only_reads) {
   // Nodes can be writing to NFS through better mounts, and a reader would miss their files.
   if (only_reads && type != NFS_SUPER_MAGIC) return kOk;
   ASSIGN_OR_RETURN(const struct stat status, directory.Stat());
-  std::ostringstream mountinfo;
-  mountinfo << std::ifstream("/proc/self/mountinfo").rdbuf();
-  return JudgeMount(directory.path(), type, status.st_dev, mountinfo.view());
+  if (!only_reads) RETURN_IF_ERROR(CheckNotSynchronised(directory));
+  return JudgeMount(directory.path(), type, status.st_dev, ReadMountinfo());
 }
 
 bool IsOnLocalMount(const File& directory) {
@@ -117,9 +204,8 @@ bool IsOnLocalMount(const File& directory) {
 }
 
 Status JudgeMount(std::string_view path, uint32_t type, dev_t device, std::string_view mountinfo) {
-  const auto has = [options = OptionsOf(mountinfo, device)](std::string_view option) {
-    return absl::c_linear_search(options, option);
-  };
+  const auto has =
+      std::bind_front(&Mount::Has, MountOf(ParseMounts(std::string(mountinfo)), device));
   if (type == OVERLAYFS_SUPER_MAGIC && (has("volatile") || has("fsync=volatile"))) {
     return MakeError(ErrorCode::kInvalid,
                      "{} is on an overlay that is mounted with `volatile`, which ignores every "
@@ -145,31 +231,28 @@ Status JudgeMount(std::string_view path, uint32_t type, dev_t device, std::strin
 }
 
 bool IsUnjournalled(const File& directory) {
-  const std::optional<std::filesystem::path> device = ExtDevice(directory);
-  return device && LacksJournal(*device);
+  struct statfs file_system{};
+  const Result<struct stat> status = directory.Stat();
+  if (!status.ok() || fstatfs(directory.fd(), &file_system) != 0) return false;
+  const auto device = DeviceName(MountOf({}, status->st_dev));
+  return file_system.f_type == EXT4_SUPER_MAGIC && device && LacksJournal(*device);
 }
 
 Status CheckJournal(const File& directory) {
-  const char* word = std::getenv("VARVE_ACCEPT_NO_JOURNAL");  // NOLINT(concurrency-mt-unsafe)
-  bool accepted = false;
-  if (word != nullptr && *word != '\0' && !absl::SimpleAtob(word, &accepted)) {
-    return MakeError(ErrorCode::kInvalid, "VARVE_ACCEPT_NO_JOURNAL is {}, not yes or no",
-                     Quoted(word));
-  }
-  const std::optional<std::filesystem::path> device = ExtDevice(directory);
-  if (accepted || !device || IsTemporary(directory)) return kOk;
-  const auto refuse = [&](std::string_view fault, std::string_view remedy) {
-    return MakeError(ErrorCode::kInvalid,
-                     "{} is on a file system that {}, where a power cut can lose acknowledged "
-                     "writes. Use another disk, or {}. To accept the risk, as for a trial or to "
-                     "back up a store that is there, set VARVE_ACCEPT_NO_JOURNAL=yes",
-                     directory.path(), fault, remedy);
-  };
-  if (LacksJournal(*device)) {
-    return refuse("has no journal", "add a journal with `tune2fs -j` and mount it again");
-  }
-  if (LacksBarriers(*device)) return refuse("is mounted with nobarrier", "mount it with `barrier`");
-  return kOk;
+  ASSIGN_OR_RETURN(const bool accepted, AcceptsLossInPowerCut());
+  if (accepted) return kOk;
+  ASSIGN_OR_RETURN(const struct stat status, directory.Stat());
+  struct statfs file_system{};
+  if (fstatfs(directory.fd(), &file_system) != 0) return SystemError("examine", directory.path());
+  const auto type = static_cast<uint32_t>(file_system.f_type);
+  std::error_code unknown;
+  const std::string path = std::filesystem::canonical(directory.path(), unknown) / "";
+  if (IsTemporary(path, type, status.st_dev)) return kOk;
+  const std::vector<Mount> mounts = ParseMounts(ReadMountinfo());
+  if (type == OVERLAYFS_SUPER_MAGIC) return CheckUpperLayer(directory.path(), file_system, mounts);
+  return CheckOutlastsPowerCut(
+      directory.path(), type,
+      MountOf(mounts, status.st_dev, type == BTRFS_SUPER_MAGIC ? path : ""));
 }
 
 }  // namespace varve

@@ -22,10 +22,10 @@ bool IsOnLocalMount(const File& directory);
 // Whether the directory is on an ext file system with no journal.
 bool IsUnjournalled(const File& directory);
 
-// Refuses a directory on an ext file system with no journal, whose repair after a power cut can
-// destroy files that were synced, or with `nobarrier`, where a sync does not flush the disk.
-// VARVE_ACCEPT_NO_JOURNAL accepts both. A directory in /tmp is not refused, since nothing would
-// make it outlast a power cut.
+// Refuses a directory whose synced files a power cut can destroy: in memory, on an ext file system
+// with no journal, on a mount whose syncs do not flush the disk, or on an overlay over one of
+// those. VARVE_ACCEPT_NO_JOURNAL accepts them all. /tmp and /dev/shm are for trials, and are not
+// refused.
 Status CheckJournal(const File& directory);
 
 }  // namespace varve

@@ -39,7 +39,9 @@ bool BucketIsMissing(std::string_view code) {
   return IsOneOf(code, {"NoSuchBucket", "InvalidBucketName"});
 }
 bool RegionIsWrong(std::string_view code) {
-  return IsOneOf(code, {"PermanentRedirect", "AuthorizationHeaderMalformed", "InvalidRegion"});
+  return IsOneOf(code,
+                 {"PermanentRedirect", "TemporaryRedirect", "IllegalLocationConstraintException",
+                  "AuthorizationHeaderMalformed", "InvalidRegion"});
 }
 
 std::string Advice(const S3Answer& answer, const S3Settings& settings) {
@@ -54,12 +56,21 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
   if (BucketIsMissing(code)) {
     return fmt::format("there is no bucket {} at {}", settings.bucket, endpoint);
   }
+  if (RegionIsWrong(code) && !answer.http.region.empty()) {
+    return fmt::format(
+        "the bucket is in the region {}: put that in AWS_REGION, and in any AWS_ENDPOINT_URL",
+        Quoted(answer.http.region));
+  }
   if (RegionIsWrong(code)) {
     return fmt::format("the bucket is not in the region {} (AWS_REGION)", settings.region);
   }
   if (IsFull(answer)) return "the store has no room";
   // MinIO blames the body for any write that fails. A full disk gives a 507 to a later attempt.
   if (code == "IncompleteBody") return "the upload was cut short, or the store's disk failed it";
+  if (code == "AccessDenied" && absl::StrContains(answer.message, "explicit deny")) {
+    return "a policy denies this request. If it demands x-amz-server-side-encryption, which Varve "
+           "does not send, exempt this key and rely on the bucket's default encryption";
+  }
   if (code == "AccessDenied") {
     return "the access key needs s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket, or "
            "the store's drive is read-only";
@@ -82,7 +93,8 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
 S3Answer S3Answer::Read(const S3Request& request, Result<HttpResponse> response) {
   if (!response.ok()) return {.message = response.error().message};
   S3Answer answer{.http = *std::move(response)};
-  if (!request.server_path.empty()) return answer;
+  // A key need not be allowed these, so their errors are no refusal of it.
+  if (!request.server_path.empty() || request.query.contains("lifecycle")) return answer;
   if (request.method == "HEAD") {
     answer.code = answer.http.error_code;
     return answer;
@@ -130,7 +142,8 @@ Refusal S3Answer::refusal() const {
 
 ServerKind S3Answer::server_kind() const {
   if (http.server == "AmazonS3") return ServerKind::kAmazon;
-  if (http.server.starts_with("MinIO")) return ServerKind::kMinio;
+  // A proxy that replaces its name usually passes its own headers.
+  if (http.server.starts_with("MinIO") || !http.error_code.empty()) return ServerKind::kMinio;
   return http.server.starts_with("SeaweedFS") ? ServerKind::kSeaweedFs : ServerKind::kOther;
 }
 

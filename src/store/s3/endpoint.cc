@@ -57,8 +57,8 @@ void Endpoint::LeaveIfSilent(Instant since, Instant now) {
   const std::lock_guard lock(mutex_);
   if (std::max(heard_at(), left_at_) > since) return;
   LookUpIfOlder(kLookupLifeInSilence, now);
-  // The first route began before any lookup had ended, at an address of libcurl's own choice.
-  if (addresses_.size() < (route_number_ == 0 ? 1 : 2)) return;
+  if (addresses_.size() < (has_strays_ ? 1 : 2)) return;
+  has_strays_ = false;
   std::ranges::rotate(addresses_, addresses_.begin() + 1);
   ++route_number_;
   left_at_ = now;
@@ -76,8 +76,13 @@ void Endpoint::Adopt(const std::vector<std::string>& found) {
   const std::lock_guard lock(mutex_);
   looking_up_ = false;
   if (found.empty()) return;
+  // Amazon lists a few of its many addresses each time, and the others still serve. Only a host
+  // with one address is known to have moved.
+  if (!addresses_.empty() && !absl::c_linear_search(found, addresses_.front())) {
+    has_strays_ = found.size() > 1;
+    if (!has_strays_) ++route_number_;
+  }
   // Addresses that are still listed keep their order, so that each gets its turn.
-  if (!addresses_.empty() && !absl::c_linear_search(found, addresses_.front())) ++route_number_;
   std::erase_if(addresses_,
                 [&found](const auto& old) { return !absl::c_linear_search(found, old); });
   for (const std::string& address : found) {

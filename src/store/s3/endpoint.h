@@ -43,6 +43,9 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
   std::mutex mutex_;
   std::vector<std::string> addresses_;
   std::atomic<uint64_t> route_number_ = 0;
+  // This route may have connections to an address that is not listed: one that the host's name has
+  // dropped, or that libcurl chose before any lookup had ended.
+  bool has_strays_ = true;
   Instant left_at_ = kLongAgo;
   Instant looked_up_at_ = kLongAgo;
   bool looking_up_ = false;

@@ -1,5 +1,5 @@
 // A bucket's lifecycle rule deletes objects by their age, whether or not they are in use. Reading
-// the rules takes a permission that Varve does not ask for, but S3 names such a rule in its answer
+// the rules takes a permission that a key may lack, but S3 also names such a rule in its answer
 // to any create or read of an object that it covers.
 #pragma once
 
@@ -10,6 +10,10 @@
 #include "base/types.h"
 
 namespace varve {
+
+// Fails with kInvalid if a rule in this LifecycleConfiguration would delete objects of the store at
+// `prefix`, or archive them where no get can reach them.
+Status CheckLifecycle(std::string_view xml, const std::string& prefix);
 
 // The latest answer that named an expiry rule. Any thread may call.
 class ExpirySighting {

@@ -104,10 +104,14 @@ class Transfer {
     response.resent = sends_ > 1;
     response.server = Header("Server");
     response.expiration = Header("X-Amz-Expiration");
+    if (status >= 300) response.region = Header("X-Amz-Bucket-Region");
     if (request_.method == "HEAD") {
+      const std::string_view version = Header("X-Amz-Version-Id");
+      response.versioned = !version.empty() && version != "null";
       response.has_request_id = *Header("X-Amz-Request-Id") != 0;
       response.error_code = Header("X-Minio-Error-Code");
     }
+    response.has_quorum = *Header("X-Minio-Write-Quorum") != 0;
     // Until MinIO has read its settings, it gives the quorums of its defaults.
     if (std::string_view(Header("X-Minio-Storage-Class-Defaults")) == "false") {
       std::ignore = absl::SimpleAtoi(Header("X-Minio-Write-Quorum"), &response.quorum) ||

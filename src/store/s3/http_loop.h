@@ -41,6 +41,9 @@ struct HttpResponse {
   bool has_request_id = false;  // S3 servers give one, and a proxy's own answer has none.
   std::string error_code;    // MinIO names its error in a header, for want of a body, after a HEAD.
   std::string expiration;    // When a lifecycle rule will delete the object, if one will.
+  std::string region;        // The bucket's, which Amazon gives with a redirect.
+  bool versioned = false;    // The bucket keeps what is deleted.
+  bool has_quorum = false;   // It is a health check of MinIO's.
   int quorum = 0;            // What a health check of MinIO's gives, or zero.
   Duration to_first_byte{};  // From when the request was sent.
   bool resent = false;       // libcurl sent it again, since its connection had died.

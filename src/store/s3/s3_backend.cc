@@ -163,6 +163,8 @@ Task<Status> DeleteObjects(S3Channel& channel, std::vector<std::string> names) {
         .headers = {{"content-md5", ContentMd5(xml.view())}, {"content-type", "application/xml"}},
         .body = Bytes(xml.str())};
     const S3Answer answer = co_await channel.Call(request);
+    // Amazon counts each key against 3,500 writes a second, which the log needs a share of.
+    if (next < names.size() && answer.server_kind() == ServerKind::kAmazon) co_await Sleep(1s);
     if (answer.ok()) continue;
     deleted = answer.Explain(channel.settings(), request);
     if (answer.http.status != 200) break;  // In a 200, only some of the keys have failed.

@@ -5,41 +5,100 @@
 #include <map>
 #include <set>
 
+#include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
 #include "base/async.h"
 #include "store/object_id.h"
 #include "store/open_store.h"
+#include "store/power_cut.h"
 #include "store/s3/listing.h"
 
 namespace varve {
 namespace {
 
-// How many drives MinIO needs for what this health check is about, or zero if it does not say.
-Task<int> QuorumAt(S3Channel& channel, std::string path) {
-  const S3Request request{.method = "GET", .server_path = std::move(path)};
-  co_return (co_await channel.Call(request)).http.quorum;
+constexpr Duration kSettingsPatience = 5s;
+
+nlohmann::json FieldOf(const nlohmann::json& object, const char* name) {
+  return object.contains(name) ? object[name] : nlohmann::json();
+}
+
+nlohmann::json JsonOf(const S3Answer& answer) {
+  return nlohmann::json::parse(answer.http.body.view(), nullptr, /*allow_exceptions=*/false);
+}
+
+Task<S3Answer> AskMinio(S3Channel& channel, std::string path) {
+  const S3Request request{.method = "GET", .server_path = "/minio/" + path};
+  co_return co_await channel.Call(request);
 }
 
 // A create that is cut short stays on the drives that it had reached. If those are enough for a
 // read but not for a write, the object comes and goes, and whoever finds it takes it for durable.
-Task<Status> CheckQuorums(S3Channel& channel, int to_write) {
-  const int to_read = co_await QuorumAt(channel, "/minio/health/cluster/read");
-  if (to_read == 0 || to_read >= to_write) co_return kOk;
-  co_return MakeError(
-      ErrorCode::kInvalid,
+Error HalfParity(ErrorCode code, int to_read) {
+  return MakeError(
+      code,
       "MinIO writes to at least {} drives but reads from {}, so it can show an object that it has "
       "not kept, which loses acknowledged writes. {}, with MINIO_STORAGE_CLASS_STANDARD=EC:{} and "
       "MINIO_STORAGE_CLASS_OPTIMIZE=capacity",
-      to_write, to_read,
+      to_read + 1, to_read,
       to_read > 1 ? "Give it parity on fewer than half of its drives"
                   : "Two drives have no parity to spare, so move the store to three or more",
       std::max(to_read - 1, 1));
 }
 
-nlohmann::json FieldOf(const nlohmann::json& object, const char* name) {
-  return object.contains(name) ? object[name] : nlohmann::json();
+Task<Status> CheckQuorums(S3Channel& channel, int to_write) {
+  const int to_read = (co_await AskMinio(channel, "health/cluster/read")).http.quorum;
+  if (to_read == 0 || to_read >= to_write) co_return kOk;
+  co_return HalfParity(ErrorCode::kInvalid, to_read);
+}
+
+// For when no health check gives the quorums. Until MinIO has read its settings, its account of its
+// drives has the default parity, and does not say so. So this is never a final refusal.
+Task<Status> CheckParity(S3Channel& channel, nlohmann::json storage) {
+  for (const Instant deadline = Now() + kSettingsPatience;;) {
+    const nlohmann::json parity = FieldOf(FieldOf(storage, "Backend"), "StandardSCParity");
+    const nlohmann::json data = FieldOf(FieldOf(storage, "Backend"), "StandardSCData");
+    if (!parity.is_number_integer() || data != nlohmann::json::array({parity})) co_return kOk;
+    const Error refusal = HalfParity(ErrorCode::kUnavailable, parity.get<int>());
+    co_await Sleep(250ms);
+    const S3Answer answer = co_await AskMinio(channel, "admin/v3/storageinfo");
+    if (!answer.ok() || Now() > deadline) co_return refusal;
+    storage = JsonOf(answer);
+  }
+}
+
+// The trial's races can miss a pool that takes few of the new objects.
+Status CheckPools(const nlohmann::json& storage) {
+  const size_t pools = FieldOf(FieldOf(storage, "Backend"), "TotalSets").size();
+  if (pools <= 1) return kOk;
+  return MakeError(ErrorCode::kInvalid,
+                   "MinIO has {} pools, and so lets racing creates of one name both succeed, which "
+                   "loses acknowledged writes: use a MinIO with one pool",
+                   pools);
+}
+
+// Each server shows its variables, to a key that has admin:ServerInfo.
+Task<Status> CheckSyncSetting(S3Channel& channel) {
+  CO_ASSIGN_OR_RETURN(const bool accepted, AcceptsLossInPowerCut());
+  if (accepted) co_return kOk;
+  const nlohmann::json info = JsonOf(co_await AskMinio(channel, "admin/v3/info"));
+  for (const nlohmann::json& server : FieldOf(info, "servers")) {
+    const nlohmann::json variables = FieldOf(server, "minio_env_vars");
+    const nlohmann::json value = FieldOf(variables, "MINIO_FS_OSYNC");
+    // MinIO does not start with a word that it does not know.
+    static constexpr auto kOff =
+        std::to_array<std::string_view>({"", "0", "f", "false", "off", "disabled"});
+    const std::string word = value.is_string() ? value.get<std::string>() : "";
+    if (variables.empty() || !absl::c_linear_search(kOff, absl::AsciiStrToLower(word))) continue;
+    co_return LosesInPowerCut(
+        fmt::format("MinIO at {} answers before it syncs, whatever VARVE_S3_SYNCS says",
+                    FieldOf(server, "endpoint").dump()),
+        "Run each of its servers with MINIO_FS_OSYNC=on");
+  }
+  co_return kOk;
 }
 
 // A create syncs only the servers of its own erasure set. So it vouches for an object that was
@@ -60,11 +119,8 @@ Status CheckSets(const nlohmann::json& drives) {
 }
 
 // Drives that are away can hide every object of a store, and a new one would then replace them.
-Task<Status> CheckEmptyStoreIsWhole(S3Channel& channel, nlohmann::json drives) {
+Task<Status> CheckStoreIsNotEmpty(S3Channel& channel, int64_t away) {
   constexpr int kMostProbes = 200;
-  const auto away = std::ranges::count_if(
-      drives, [](const nlohmann::json& drive) { return FieldOf(drive, "state") != "ok"; });
-  if (away == 0) co_return kOk;
   CO_ASSIGN_OR_RETURN(const auto objects, co_await ListFirstObjects(channel, "", kMostProbes));
   const auto is_probe = [](const ObjectInfo& object) {
     return object.name.starts_with(kProbePrefix);
@@ -78,14 +134,19 @@ Task<Status> CheckEmptyStoreIsWhole(S3Channel& channel, nlohmann::json drives) {
 
 // A lone drive needs no account, since it is one set and is not away. Nor can one be demanded of a
 // server that names no quorum, which need not be MinIO.
-Task<Status> CheckDrives(S3Channel& channel) {
-  const int to_write = co_await QuorumAt(channel, "/minio/health/cluster");
+Task<Status> CheckDrives(S3Channel& channel, ServerKind kind) {
+  const S3Answer health = co_await AskMinio(channel, "health/cluster");
+  const int to_write = health.http.quorum;
   CO_RETURN_IF_ERROR(co_await CheckQuorums(channel, to_write));
-  const S3Request request{.method = "GET", .server_path = "/minio/admin/v3/storageinfo"};
-  const S3Answer answer = co_await channel.Call(request);
-  if (!answer.ok()) std::ignore = channel.TakeRefusal();
-  const nlohmann::json drives = FieldOf(
-      nlohmann::json::parse(answer.http.body.view(), nullptr, /*allow_exceptions=*/false), "Disks");
+  const S3Answer answer = co_await AskMinio(channel, "admin/v3/storageinfo");
+  const nlohmann::json storage = JsonOf(answer);
+  const nlohmann::json drives = FieldOf(storage, "Disks");
+  if (drives.empty() && kind == ServerKind::kMinio && !health.http.has_quorum && !health.ok()) {
+    co_return Error{ErrorCode::kUnavailable,
+                    "the store is MinIO, but gave neither its health nor its drives, so Varve "
+                    "cannot tell whether it keeps acknowledged writes. Check that it is up, and "
+                    "let any proxy pass /minio/"};
+  }
   if (drives.empty() && to_write > 1) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "MinIO has several drives but did not list them, so Varve cannot tell "
@@ -96,7 +157,13 @@ Task<Status> CheckDrives(S3Channel& channel) {
                               "/minio/admin/v3/storageinfo");
   }
   CO_RETURN_IF_ERROR(CheckSets(drives));
-  co_return co_await CheckEmptyStoreIsWhole(channel, drives);
+  CO_RETURN_IF_ERROR(CheckPools(storage));
+  if (to_write == 0) CO_RETURN_IF_ERROR(co_await CheckParity(channel, storage));
+  const auto away = std::ranges::count_if(
+      drives, [](const nlohmann::json& drive) { return FieldOf(drive, "state") != "ok"; });
+  if (away > 0) co_return co_await CheckStoreIsNotEmpty(channel, away);
+  // Only now, since the answer would wait 10 s for a server that is away.
+  co_return co_await CheckSyncSetting(channel);
 }
 
 Status CheckSyncs(const S3Settings& settings, ServerKind kind) {
@@ -131,21 +198,36 @@ Task<Status> LookAtOldObjects(S3Channel& channel, ObjectKind kind) {
   const S3Request request{
       .method = "HEAD",
       .key = channel.settings().prefix + std::ranges::max(objects, {}, &ObjectInfo::size).name};
-  co_await channel.Call(request);
+  const S3Answer answer = co_await channel.Call(request);
+  static std::atomic<bool> warned = false;
+  if (answer.http.versioned && !warned.exchange(true)) {
+    spdlog::warn(
+        "the bucket {} keeps versions, so deletes free no space and listings slow down, unless a "
+        "lifecycle rule removes old versions and delete markers",
+        channel.settings().bucket);
+  }
   co_return kOk;
+}
+
+Task<Status> CheckRules(S3Channel& channel) {
+  const S3Request request{.method = "GET", .query = {{"lifecycle", ""}}};
+  const S3Answer rules = co_await channel.Call(request);
+  co_return CheckLifecycle(rules.http.body.view(), channel.settings().prefix);
 }
 
 }  // namespace
 
 Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind) {
   CO_RETURN_IF_ERROR(CheckSyncs(channel.settings(), kind));
+  // First, since a look makes MinIO delete an object that is due.
+  CO_RETURN_IF_ERROR(co_await CheckRules(channel));
   TaskScope scope;
   const std::array looks{Start(scope, LookAtOldObjects(channel, ObjectKind::kTable)),
                          Start(scope, LookAtOldObjects(channel, ObjectKind::kBlob))};
   // A look that fails shows no rule, and the next trial looks again.
   for (const Future<Status>& look : looks) std::ignore = co_await look;
   // The looks have corrected the channel's clock, which MinIO's own API cannot.
-  if (MayBeMinio(kind)) CO_RETURN_IF_ERROR(co_await CheckDrives(channel));
+  if (MayBeMinio(kind)) CO_RETURN_IF_ERROR(co_await CheckDrives(channel, kind));
   co_return channel.expiry().Check(Now());
 }
 

@@ -54,10 +54,25 @@ Status ParseCredentials(const S3Settings::Environment& environment, S3Settings& 
                  "AWS_ACCESS_KEY_ID or AWS_SESSION_TOKEN holds a space or a control character"};
   }
   settings.region = environment("AWS_REGION");
+  if (settings.region.empty()) settings.region = environment("AWS_DEFAULT_REGION");
   if (settings.region.empty()) settings.region = "us-east-1";
   if (IsName(settings.region)) return kOk;
-  return MakeError(ErrorCode::kInvalid, "AWS_REGION is {}, not a region such as eu-west-1",
+  return MakeError(ErrorCode::kInvalid,
+                   "AWS_REGION or AWS_DEFAULT_REGION is {}, not a region such as eu-west-1",
                    Quoted(settings.region));
+}
+
+std::string AmazonsEndpoint(std::string_view region) {
+  std::string_view domain = "amazonaws.com";
+  for (const auto& [start, own] : {std::pair{"cn-", "amazonaws.com.cn"},
+                                   {"eusc-", "amazonaws.eu"},
+                                   {"us-iso-", "c2s.ic.gov"},
+                                   {"us-isob-", "sc2s.sgov.gov"},
+                                   {"us-isof-", "csp.hci.ic.gov"},
+                                   {"eu-isoe-", "cloud.adc-e.uk"}}) {
+    if (region.starts_with(start)) domain = own;
+  }
+  return fmt::format("https://s3.{}.{}", region, domain);
 }
 
 Status ParseEndpoint(std::string_view endpoint, S3Settings& settings) {
@@ -94,9 +109,10 @@ Result<S3Settings> S3Settings::Parse(std::string_view url, const Environment& en
     const bool dotted = settings.bucket.find('.') != std::string::npos;
     addressing = endpoint.empty() && !dotted ? "virtual" : "path";
   }
-  if (endpoint.empty()) endpoint = fmt::format("https://s3.{}.amazonaws.com", settings.region);
+  if (endpoint.empty()) endpoint = AmazonsEndpoint(settings.region);
   RETURN_IF_ERROR(ParseEndpoint(endpoint, settings));
 
+  settings.server_host = settings.host;
   if (addressing == "virtual") {
     settings.host = settings.bucket + '.' + settings.host;
   } else if (addressing == "path") {

@@ -21,6 +21,7 @@ struct S3Settings {
 
   std::string scheme;       // "http" or "https".
   std::string host;         // With the port, and with the bucket under virtual addressing.
+  std::string server_host;  // The same, but never with the bucket.
   std::string bucket_path;  // "/bucket" under path addressing, and otherwise empty.
   std::string ca_file;      // Empty for the system's.
   // The operator's word that the server has an object on its disks before it answers.

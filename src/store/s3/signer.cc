@@ -66,9 +66,9 @@ HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp
       absl::FormatTime("%Y%m%dT%H%M%SZ", absl::FromUnixMicros(now.value), absl::UTCTimeZone());
   const std::string body_hash =
       request.body_hash.empty() ? Sha256Hex(request.body.view()) : request.body_hash;
+  const std::string& host = request.server_path.empty() ? settings.host : settings.server_host;
   std::map<std::string, std::string> headers = request.headers;
-  headers.insert(
-      {{"host", settings.host}, {"x-amz-content-sha256", body_hash}, {"x-amz-date", time}});
+  headers.insert({{"host", host}, {"x-amz-content-sha256", body_hash}, {"x-amz-date", time}});
   if (!settings.session_token.empty()) headers["x-amz-security-token"] = settings.session_token;
 
   std::string path = settings.bucket_path;
@@ -86,8 +86,8 @@ HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp
 
   HttpRequest http{
       .method = request.method, .body = request.body, .pace = request.pace, .once = request.once};
-  http.url = fmt::format("{}://{}{}{}{}", settings.scheme, settings.host, path,
-                         query.empty() ? "" : "?", query);
+  http.url =
+      fmt::format("{}://{}{}{}{}", settings.scheme, host, path, query.empty() ? "" : "?", query);
   for (const auto& [name, value] : headers) {
     http.headers.push_back(fmt::format("{}: {}", name, value));
   }

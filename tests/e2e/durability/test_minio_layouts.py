@@ -9,6 +9,7 @@ from xml.etree import ElementTree
 import pytest
 from harness import varve, wait_until
 from minio_server import BUCKET, running_minio
+from s3_proxy import running_proxy
 
 
 def minio_on_drives(directory, count):
@@ -74,3 +75,32 @@ def test_two_drives_are_not_told_to_give_up_their_parity(tmp_path):
     with minio_on_drives(tmp_path, 2):
         advice = wait_until(complaint, "a refusal")
     assert "three or more, with MINIO_STORAGE_CLASS_STANDARD=EC:1" in advice
+
+
+def test_half_parity_is_refused_behind_a_proxy_that_drops_the_quorums(tmp_path):
+    with minio_on_drives(tmp_path, 4), running_proxy():
+        assert "STANDARD=EC:1" in complaint()
+
+
+def test_a_second_pool_is_refused_though_no_race_shows_it(minio, proxy):
+    proxy.answer("GET", "/storageinfo", 200, b'{"Backend": {"TotalSets": [1, 1]}}')
+    assert "2 pools" in complaint()
+
+
+@pytest.mark.parametrize("setting", [None, "off", "on"])
+def test_minio_is_asked_whether_it_syncs(tmp_path, setting):
+    (tmp_path / "drive" / BUCKET).mkdir(parents=True)
+    with (
+        running_minio(tmp_path, "drive", **({"MINIO_FS_OSYNC": "off"} if setting else {})),
+        running_proxy() as proxy,
+    ):
+        if setting == "on":  # A real one would sync every disk of this machine for each create.
+            servers = [{"minio_env_vars": {"MINIO_FS_OSYNC": "on"}}, {"state": "offline"}]
+            proxy.answer("GET", "/v3/info", 200, json.dumps({"servers": servers}).encode())
+        said = complaint(VARVE_ACCEPT_NO_JOURNAL="no")
+    assert said == "" if setting == "on" else "MINIO_FS_OSYNC=on" in said
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/unsafe-stores-accepted.md")
+def test_minio_that_does_not_sync_is_refused_by_a_key_that_may_not_ask(minio):
+    assert complaint(VARVE_ACCEPT_NO_JOURNAL="no", **wait_until(key_allowed, "a key"))

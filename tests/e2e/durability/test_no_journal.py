@@ -85,3 +85,55 @@ def test_a_word_that_is_neither_yes_nor_no_is_refused(tmp_path, monkeypatch):
     monkeypatch.setenv(ACCEPT, "maybe")
     result = varve("init", "--store", tmp_path / "store", check=False)
     assert (result.returncode, "not yes or no" in result.stderr) == (2, True), result
+
+
+UNJOURNALLED = "mkfs.ext4 -q -O ^has_journal image && mount image disk"
+LAYERS = "lowerdir=disk/a,upperdir=disk/b,workdir=disk/c"
+OVERLAY = f"mkdir disk/a disk/b disk/c && mount -t overlay -o {LAYERS} overlay /mnt"
+# As in a container, which sees only one file of the disk.
+CONTAINED = "touch hosts disk/hosts && mount --bind disk/hosts hosts && umount -l disk"
+
+
+@pytest.mark.parametrize(
+    ("mounts", "complaint"),
+    [
+        pytest.param("mount -t tmpfs tmpfs /mnt", "only in memory", id="memory"),
+        pytest.param(f"{UNJOURNALLED} && {OVERLAY}", "no journal", id="overlay"),
+        pytest.param(f"{UNJOURNALLED} && {OVERLAY} && {CONTAINED}", "no journal", id="container"),
+        pytest.param(f"mkfs.ext4 -q image && mount image disk && {OVERLAY}", "", id="safe overlay"),
+        pytest.param(
+            "mkfs.btrfs -q image && mount -o nobarrier image /mnt", "nobarrier", id="btrfs"
+        ),
+        pytest.param(
+            f"{UNJOURNALLED} && {OVERLAY} && umount -l disk",
+            "no journal",
+            id="hidden layer",
+            marks=pytest.mark.xfail(strict=True, reason="journal/bugs/unsafe-stores-accepted.md"),
+        ),
+    ],
+)
+def test_other_mounts_that_a_power_cut_harms_are_refused(tmp_path, monkeypatch, mounts, complaint):
+    monkeypatch.delenv(ACCEPT)
+    (tmp_path / "disk").mkdir()
+    script = f"truncate -s 200M image && {mounts} && echo mounted && /dev/stdin init --store /mnt/a"
+    with BINARY.open("rb") as program:  # The mount may hide its path.
+        result = subprocess.run(
+            ["unshare", "--mount", "sh", "-c", script],
+            stdin=program,
+            cwd=tmp_path,
+            capture_output=True,
+            check=False,
+            text=True,
+        )
+    if "mounted" not in result.stdout:
+        pytest.skip(f"cannot mount that here: {result.stderr}")
+    assert (result.returncode, complaint in result.stderr) == (2 if complaint else 0, True), result
+
+
+def test_a_folder_that_a_tool_synchronises_is_only_read(tmp_path):
+    store = tmp_path / "shared" / "store"
+    varve("init", "--store", store)
+    (tmp_path / ".stfolder").mkdir()
+    result = varve("init", "--store", tmp_path / "shared" / "new", check=False)
+    assert (result.returncode, "synchronises" in result.stderr) == (2, True), result
+    varve("verify", "--store", store)

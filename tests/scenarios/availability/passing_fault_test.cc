@@ -1,5 +1,5 @@
 // A node whose trial of the store ends in kInvalid exits with 2, and is not started again.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "sim/world/sandbox.h"
 #include "store/open_store.h"
@@ -7,7 +7,7 @@
 namespace varve::sim {
 namespace {
 
-TEST(PassingFault, OpenBugIsTakenForAnUnsafeStoreIfTwoCreatesWin) {
+TEST(PassingFault, IsNotTakenForAnUnsafeStoreIfTwoCreatesWin) {
   Sandbox box;
   const TrialOptions at_restart{.passed_before = true};
   box.objects().conditions() = {.may_misplace = true, .replace_rate = 1};
@@ -17,7 +17,13 @@ TEST(PassingFault, OpenBugIsTakenForAnUnsafeStoreIfTwoCreatesWin) {
   box.objects().conditions().replace_rate = 0;
   const bool condemned = box.Run(std::move(trial)).Is(ErrorCode::kInvalid);
   ASSERT_TRUE(box.Run(TryOutStore(box.store(), at_restart)).ok());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(condemned), "condemned");
+  EXPECT_FALSE(condemned);
+}
+
+TEST(PassingFault, IsToldFromAStoreThatAlwaysMisjudgesAFewCreates) {
+  Sandbox box;
+  box.objects().conditions() = {.may_misplace = true, .replace_rate = 0.1};
+  EXPECT_TRUE(box.Run(TryOutStore(box.store(), {.passed_before = true})).Is(ErrorCode::kInvalid));
 }
 
 }  // namespace
