@@ -16,7 +16,9 @@ outcome 3 s later. If the store's clock alone leaps ahead, writes with nearer de
 **What failed.** The first version exempted a leader whose clock counts freezes. Seed 411 of the simulator then lost 11 s in a failover, with every node's wall clock set back. The loss now counts on any leader.
 The second exempted a cluster's first leader, which in seed 302213 began 13 s behind by a slow wall clock. Now a store whose clock is ahead costs a new cluster its near deadlines for a minute.
 
-**Still open.** If the cluster's clock never makes the loss up, it is forgotten after a minute, so a deadline that was set further ahead passes late. Remembering it for good would refuse near deadlines for good.
+**Still open.** If the cluster's clock never makes the loss up, it is forgotten after a minute, so a deadline that was set further ahead passes late. No fix keeps the other promises. Take two runs of a lone node. In one it is frozen with its wall clock for
+an hour, and in the other the store's clock leaps by an hour. It reads the same in both. At any later time a write comes whose deadline is 6 s off. In the first run it may date from before the freeze, and must be
+refused. In the second it may be fresh. So the node must refuse such writes for good after one wrong clock, or let that one clock move the cluster's.
 
 **Tests.** `LateLanding.IsRefusedByALeaderThatWasFrozenPastTheDeadline`, and `test_a_leader_that_was_frozen_with_its_clocks_refuses_a_write_from_before` in `tests/e2e/writes/test_deadlines.py`,
 whose case with a far deadline is expected to fail.

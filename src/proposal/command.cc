@@ -4,6 +4,7 @@
 #include <charconv>
 #include <ranges>
 
+#include "base/hooks.h"
 #include "base/limits.h"
 #include "base/repeats.h"
 
@@ -46,6 +47,24 @@ Status CheckLifetime(Duration lifetime) {
 }
 
 }  // namespace
+
+NotAfter DeadlineOf(const Command& command) {
+  return std::visit(
+      [](const auto& kind) -> NotAfter {
+        if constexpr (requires { kind.not_after; }) return kind.not_after;
+        return std::nullopt;
+      },
+      command);
+}
+
+Status CheckDeadline(const Command& command, Timestamp ts) {
+  const NotAfter not_after = DeadlineOf(command);
+  if (!not_after || ts <= *not_after || PLANTED_BUG("deadline_ignored")) return kOk;
+  REACHED("judge.late");
+  return MakeError(ErrorCode::kLate,
+                   "the write's turn came at {}, after its NOTAFTER {}; nothing was applied", ts,
+                   *not_after);
+}
 
 Status Validate(const Command& command) {
   if (const auto* commit = std::get_if<Commit>(&command)) return Check(*commit);

@@ -43,15 +43,20 @@ struct Op {
   std::optional<Timestamp> read_at;
 };
 
+// A command gets kLate if it would commit after this (W8).
+using NotAfter = std::optional<Timestamp>;
+
 // All its ops apply at one timestamp, or none does. With no ops, it only takes a timestamp.
 struct Commit {
   std::vector<Op> ops;
   // Conflict if any named key was written or deleted after this.
   std::optional<Timestamp> read_at;
   std::string token;  // Empty for none.
-  // kLate if it would commit after this.
-  std::optional<Timestamp> not_after;
+  NotAfter not_after;
   OptionalFields optional_fields;
+  // Set if its client may have given up at `read_at`. A key that it writes then conflicts even if
+  // it has only been deleted while absent (W6).
+  std::optional<bool> yields;
 };
 
 struct AddPin {
@@ -63,17 +68,20 @@ struct AddPin {
   // Copies with the same id share one pin. Zero lets the leader choose.
   int64_t id = 0;
   OptionalFields optional_fields;
+  NotAfter not_after;
 };
 
 struct RenewPin {
   int64_t id = 0;
   Duration lifetime{};
   OptionalFields optional_fields;
+  NotAfter not_after;
 };
 
 struct RemovePin {
   int64_t id = 0;
   OptionalFields optional_fields;
+  NotAfter not_after;
 };
 
 struct SetSetting {
@@ -86,6 +94,7 @@ struct Configure {
   std::vector<SetSetting> changes;
   std::optional<uint32_t> deputies;
   OptionalFields optional_fields;
+  NotAfter not_after;
 };
 
 struct CutNow {
@@ -95,16 +104,22 @@ struct CutNow {
 struct HandOver {
   std::string successor;  // Empty for any node that may lead.
   OptionalFields optional_fields;
+  NotAfter not_after;
 };
 
 // Raises the cluster's format, which shuts out the releases that cannot read it.
 struct RaiseFormat {
   FormatNumber format = 0;
   OptionalFields optional_fields;
+  NotAfter not_after;
 };
 
 using Command =
     std::variant<Commit, AddPin, RenewPin, RemovePin, Configure, CutNow, HandOver, RaiseFormat>;
+
+NotAfter DeadlineOf(const Command& command);
+// Fails with kLate if the command may not have that timestamp.
+Status CheckDeadline(const Command& command, Timestamp ts);
 
 // Fails with kInvalid if the command breaks a limit, or writes a key twice.
 Status Validate(const Command& command);

@@ -42,6 +42,25 @@ void Admission::Add(Proposal proposal, bool needs_date) {
   date_wanted_.Notify();
 }
 
+void Admission::AddUndated(Proposal proposal) {
+  undated_.emplace_back(dates_asked_, std::move(proposal));
+  date_wanted_.Notify();
+}
+
+std::optional<Proposal> Admission::NextDated(ClusterTime now) {
+  if (undated_.empty()) return std::nullopt;
+  auto& [asked_before, first] = undated_.front();
+  if (date_answered_ <= asked_before && first.steady_deadline >= now.steady()) return std::nullopt;
+  Proposal proposal = std::move(first);
+  undated_.pop_front();
+  return proposal;
+}
+
+bool Admission::WantsDate() const {
+  return (dated_ < needing_date_ && bytes_ > 0) ||
+         (!undated_.empty() && date_answered_ <= undated_.back().first);
+}
+
 bool Admission::FrontAwaitsDate() const {
   return dated_ < needing_date_ && added_ - queue_.size() >= dated_ &&
          std::get<Commit>(queue_.front().command).not_after.has_value();
@@ -50,22 +69,24 @@ bool Admission::FrontAwaitsDate() const {
 Task<> Admission::KeepDated() {
   for (;;) {
     co_await date_wanted_.Wait();
-    for (Duration patience = kDatePatience; dated_ < needing_date_ && bytes_ > 0;) {
-      const uint64_t before = dated_;
+    for (Duration patience = kDatePatience; WantsDate();) {
+      const uint64_t before = date_answered_;
       tasks_.Spawn(ReadDate());
       // A directory answers at once.
-      if (dated_ == before) co_await date_read_.WaitUntil(Now() + patience);
-      patience = dated_ > before ? kDatePatience : std::min(2 * patience, 8 * kDatePatience);
+      if (date_answered_ == before) co_await date_read_.WaitUntil(Now() + patience);
+      patience = date_answered_ > before ? kDatePatience : std::min(2 * patience, 8 * kDatePatience);
     }
   }
 }
 
 Task<> Admission::ReadDate() {
   const uint64_t covered = added_;
+  const uint64_t number = ++dates_asked_;
   const Result<bool> answer = co_await store_.Exists(std::string(kIdentityName), Lane::kLog)
                                   .OrAt(Now() + kRequestTimeout, TimedOut());
   if (answer.ok()) {
     dated_ = std::max(dated_, covered);
+    date_answered_ = std::max(date_answered_, number);
     handlers_.on_ready();
   } else {
     co_await Sleep(kDateRetryPause);

@@ -28,6 +28,10 @@ class Admission {
 
   // If it `needs_date`, it and those behind it wait until the store has given its date anew (W8).
   void Add(Proposal proposal, bool needs_date);
+  // For a command other than a commit. It waits for that date, but behind no commit.
+  void AddUndated(Proposal proposal);
+  // The next of those that has its date, or has run out of time.
+  std::optional<Proposal> NextDated(ClusterTime now);
 
   // The next commit that the judge CanDecide in `view`, if any.
   std::optional<Proposal> Next(const View& view, ClusterTime now);
@@ -35,7 +39,7 @@ class Admission {
   // Refuses the commits at the front whose deadline has passed (W4).
   void Expire(ClusterTime now);
 
-  bool empty() const { return queue_.empty(); }
+  bool empty() const { return queue_.empty() && undated_.empty(); }
 
  private:
   using Connection = std::pair<uint64_t, uint64_t>;
@@ -47,6 +51,7 @@ class Admission {
   Task<Result<Evidence>> LookUp(const Commit& commit);
   Proposal TakeFront();
   bool FrontAwaitsDate() const;
+  bool WantsDate() const;
   Task<> KeepDated();
   Task<> ReadDate();
 
@@ -64,6 +69,11 @@ class Admission {
   uint64_t added_ = 0;
   uint64_t needing_date_ = 0;
   uint64_t dated_ = 0;
+  // Requests for the date: how many have begun, and the last of them that was answered.
+  uint64_t dates_asked_ = 0;
+  uint64_t date_answered_ = 0;
+  // Each with the number of those that began before it came.
+  std::deque<std::pair<uint64_t, Proposal>> undated_;
   Signal date_wanted_;
   Signal date_read_;
   TaskScope tasks_;

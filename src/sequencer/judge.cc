@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/envelope.h"
 #include "base/hooks.h"
 #include "base/limits.h"
 
@@ -88,6 +89,10 @@ Verdict Judge::Decide(Proposal proposal, Timestamp ts, const View& view,
   Kept& kept = kept_.emplace_back(std::move(proposal));
   if (const Status resolved = Resolve(kept, view, state, verdict); !resolved.ok()) {
     verdict = {.id = verdict.id, .refusal = resolved.error()};
+  } else {
+    for (const Op& op : std::get<Commit>(kept.proposal.command).ops) {
+      if (op.kind == OpKind::kDel) deleted_ts_[Checksum(op.key) % deleted_ts_.size()] = ts;
+    }
   }
   if (verdict.mutations.empty()) kept_.pop_back();
   for (const Mutation& mutation : verdict.mutations) recent_.Add(mutation, ts);
@@ -115,12 +120,7 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
     verdict.receipt = use->receipt;
     return kOk;
   }
-  if (commit.not_after && ts > *commit.not_after && !PLANTED_BUG("deadline_ignored")) {
-    REACHED("judge.late");
-    return MakeError(ErrorCode::kLate,
-                     "the write's turn came at {}, after its NOTAFTER {}; nothing was applied", ts,
-                     *commit.not_after);
-  }
+  RETURN_IF_ERROR(CheckDeadline(proposal.command, ts));
   if (proposal.ticket && *proposal.ticket <= state.closed_blob_ticket &&
       !PLANTED_BUG("closed_ticket_accepted")) {
     REACHED("judge.ticket_closed");
@@ -141,6 +141,10 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
         key = StateOf(row->ts, row->kind, row->payload);
       }
       RETURN_IF_ERROR(CheckCondition(commit, op, key));
+    }
+    if (commit.yields && op.kind != OpKind::kCheck &&
+        deleted_ts_[Checksum(op.key) % deleted_ts_.size()] > commit.read_at) {
+      return Conflict(op, key, "may have been deleted");
     }
     const size_t earlier = verdict.mutations.size();
     RETURN_IF_ERROR(AddEffect(op, key, verdict));

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <vector>
 #include <string_view>
 
 #include "layers/view.h"
@@ -44,6 +45,8 @@ class Judge {
 
   std::deque<Kept> kept_;
   RecentWrites recent_;
+  // When a key with each hash was last named by a kDel, which leaves no row if it was absent.
+  std::vector<Timestamp> deleted_ts_ = std::vector<Timestamp>(size_t{1} << 14);
   std::function<Status(const Verdict&)> admit_;
 };
 

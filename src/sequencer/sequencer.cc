@@ -132,20 +132,14 @@ void Sequencer::WarnIfTooSlow() {
 
 void Sequencer::Propose(Proposal proposal) {
   if (successor_) return;  // Its origin will send it to the next leader.
-  if (const auto* commit = std::get_if<Commit>(&proposal.command)) {
-    const bool needs_date = commit->not_after && handlers_.may_have_thawed();
+  const bool needs_date = DeadlineOf(proposal.command) && handlers_.may_have_thawed();
+  // Only commits are queued, so that a pin can be renewed while ingest is full.
+  if (std::holds_alternative<Commit>(proposal.command)) {
     admission_.Add(std::move(proposal), needs_date);
-  } else if (proposal.steady_deadline < clock_.Read().steady()) {
-    AddVerdict(
-        {.id = proposal.id,
-         .refusal =
-             Error{ErrorCode::kOverloaded,
-                   "the command reached the leader too late; nothing was applied. Send it again"}});
-  } else if (const Result<Receipt> receipt = Administer(proposal.command); receipt.ok()) {
-    // These skip the queue, so that a pin can be renewed while ingest is full.
-    AddVerdict({.id = proposal.id, .receipt = *receipt});
+  } else if (needs_date) {
+    admission_.AddUndated(std::move(proposal));
   } else {
-    AddVerdict({.id = proposal.id, .refusal = receipt.error()});
+    AddVerdict(DecideOther(proposal));
   }
   Wake();
 }
@@ -171,8 +165,21 @@ void Sequencer::OnLayersChanged() {
   Wake();
 }
 
+Verdict Sequencer::DecideOther(const Proposal& proposal) {
+  if (proposal.steady_deadline < clock_.Read().steady()) {
+    return {.id = proposal.id,
+            .refusal = Error{ErrorCode::kOverloaded,
+                   "the command reached the leader too late; nothing was applied. Send it again"}};
+  }
+  const Result<Receipt> receipt = Administer(proposal.command);
+  if (!receipt.ok()) return {.id = proposal.id, .refusal = receipt.error()};
+  return {.id = proposal.id, .receipt = *receipt};
+}
+
 Result<Receipt> Sequencer::Administer(const Command& command) {
+  RETURN_IF_ERROR(WatchDeadline(command));
   const ClusterTime now = clock_.Next();
+  RETURN_IF_ERROR(CheckDeadline(command, now.ts));
   Receipt receipt{now.ts};
   if (std::holds_alternative<CutNow>(command)) {
     cut_wanted_ = true;
@@ -213,6 +220,10 @@ Instant Sequencer::Admit() {
   if (successor_ || admission_.empty()) return Instant::max();
   const ViewPtr view = views_.Load();
   const ClusterTime now = clock_.Read();
+  while (const std::optional<Proposal> other = admission_.NextDated(now)) {
+    AddVerdict(DecideOther(*other));
+    if (successor_) return Instant::max();
+  }
   admission_.Expire(now);
   if (throttle_.IsFull(*view)) {
     REACHED("sequencer.ingest_full");
@@ -232,18 +243,24 @@ Instant Sequencer::Admit() {
 }
 
 Verdict Sequencer::Decide(Proposal proposal, const View& view) {
-  const std::optional<Timestamp> not_after = std::get<Commit>(proposal.command).not_after;
+  if (const Status watched = WatchDeadline(proposal.command); !watched.ok()) {
+    return {.id = proposal.id, .refusal = watched.error()};
+  }
+  return judge_.Decide(std::move(proposal), clock_.Next().ts, view, state_);
+}
+
+Status Sequencer::WatchDeadline(const Command& command) {
+  const NotAfter not_after = DeadlineOf(command);
   if (const Timestamp now = not_after ? clock_.Read().ts : Timestamp::Max(); not_after > now) {
     HearStore();
     const Duration lost = lost_time_.most();
     const Timestamp deadline = *not_after - lost;
     if (deadline <= now) {
-      return {.id = proposal.id,
-              .refusal = MakeError(ErrorCode::kOverloaded,
+      return MakeError(ErrorCode::kOverloaded,
                                    "by the store's clock the leader's has lost up to {} ms, so the "
                                    "write's NOTAFTER may have passed; nothing was applied. Send it "
                                    "again later",
-                                   lost / 1ms)};
+                                   lost / 1ms);
     }
     // Before the write has its timestamp, since this thread may be held up at any point.
     if (!open_deadline_ || deadline < *open_deadline_) {
@@ -253,7 +270,7 @@ Verdict Sequencer::Decide(Proposal proposal, const View& view) {
       handlers_.on_deadline(now, read_at + (std::min(deadline, now + 24h) - clock_.Read().ts));
     }
   }
-  return judge_.Decide(std::move(proposal), clock_.Next().ts, view, state_);
+  return kOk;
 }
 
 void Sequencer::HearStore() {

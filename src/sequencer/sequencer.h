@@ -81,10 +81,15 @@ class Sequencer {
   };
 
   void Wake() { wake_.Notify(); }
+  // For a command that is no commit.
+  Verdict DecideOther(const Proposal& proposal);
   Result<Receipt> Administer(const Command& command);
   // Judges the commits that may go now, and says when more may go.
   Instant Admit();
   Verdict Decide(Proposal proposal, const View& view);
+  // Call before the command gets its timestamp. Fails if its deadline may have passed unseen, and
+  // otherwise has fresh reads wait for it from then on (W8, F13).
+  Status WatchDeadline(const Command& command);
   void HearStore();
   void AddVerdict(Verdict verdict);
   Instant SealTime() const;

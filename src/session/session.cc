@@ -132,16 +132,18 @@ Task<Result<CheckpointId>> Session::Checkpoint() {
                   "this node saw no new checkpoint; the leader's log says why"};
 }
 
-Task<Status> Session::Upgrade(FormatNumber format) {
-  CO_RETURN_IF_ERROR(co_await AskSettledLeader(writes_, RaiseFormat{format}));
+Task<Status> Session::Upgrade(FormatNumber format, NotAfter not_after) {
+  const RaiseFormat raise{.format = format, .not_after = not_after};
+  CO_RETURN_IF_ERROR(co_await AskSettledLeader(writes_, raise));
   co_return kOk;
 }
 
-Task<Status> Session::StepDown(std::string successor) {
+Task<Status> Session::StepDown(std::string successor, NotAfter not_after) {
   co_await writes_.Drain();
   const Leadership before = *gateway_.TakeView()->leadership;
+  const HandOver handover{.successor = successor, .not_after = not_after};
   CO_ASSIGN_OR_RETURN(const Receipt receipt,
-                      co_await AskSettledLeader(writes_, HandOver{successor}));
+                      co_await AskSettledLeader(writes_, handover));
   // The receipt has the epoch that is ending, or zero if the successor leads already.
   if (receipt.number == 0) co_return kOk;
   const auto succeeded = [&receipt](const View& view, Instant /*now*/ = {}) {

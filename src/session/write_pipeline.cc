@@ -202,6 +202,7 @@ void WritePipeline::Release() {
       submission->deadline = turns_.front().Deadline();
       auto* commit = std::get_if<Commit>(&submission->proposal.command);
       if (yields_after_ && commit != nullptr) {
+        commit->yields = true;
         commit->read_at = std::min(*yields_after_, commit->read_at.value_or(Timestamp::Max()));
       }
       gateway_.Submit(*std::move(submission));

@@ -36,6 +36,11 @@ struct Submission {
   Instant JudgeBy(const Freezes& freezes) const {
     return (client_wait && client_wait->gave_up ? arrived : AnswerBy(freezes)) - kVerdictTime;
   }
+  // Whether its client has closed since then, at a moment that fits a timeout.
+  bool ClosedSince(Instant moment) const {
+    const Instant closed_at = client_wait ? client_wait->closed_at.load() : Instant::max();
+    return closed_at > moment && closed_at != Instant::max();
+  }
 
   Proposal proposal;
   // It had reached this process by then.

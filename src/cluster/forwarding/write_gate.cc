@@ -18,8 +18,11 @@ Error Overloaded(std::string_view why) {
 
 // The first rung that applies decides.
 WriteGate::Ruling WriteGate::Decide(const Entry& oldest, Instant now) const {
-  // 1. The leader would refuse it anyway.
-  if (now >= oldest.submission.JudgeBy(freezes_)) return Ruling::kRefuseAsTooLate;
+  // 1. The leader would refuse it anyway, or its client may have timed out while it waited here.
+  if (now >= oldest.submission.JudgeBy(freezes_) ||
+      oldest.submission.ClosedSince(oldest.submitted_at)) {
+    return Ruling::kRefuseAsTooLate;
+  }
 
   // 2. The overload has lasted, and this commit's connection does not slow down when it waits.
   if (oldest.submission.surplus && window_.Sheds(Elapsed(oldest.submitted_at, now), now)) {

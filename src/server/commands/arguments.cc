@@ -1,5 +1,7 @@
 #include "server/commands/arguments.h"
 
+#include <absl/strings/ascii.h>
+
 #include "base/quantities.h"
 
 namespace varve::resp {
@@ -127,6 +129,16 @@ Result<size_t> Arguments::Limit() {
 
 Error Arguments::Unexpected() const {
   return Invalid("syntax error at {}", Quoted(request_[next_]));
+}
+
+Result<Ending> ParseEnding(const Request& request, size_t least, size_t most) {
+  Ending ending{request.size()};
+  if (Arguments last(request, ending.words - 2); ending.words >= least + 2 && last.Take("notafter")) {
+    ASSIGN_OR_RETURN(ending.not_after, last.Stamp());
+    ending.words -= 2;
+  }
+  if (ending.words > most) return WrongArity(absl::AsciiStrToLower(std::string(request[0])));
+  return ending;
 }
 
 Result<RangeQuery> ParseRange(const Request& request, bool paged) {

@@ -54,6 +54,14 @@ class Arguments {
   size_t next_;
 };
 
+// The `NOTAFTER ts` that may end a request, after its `least` words.
+struct Ending {
+  size_t words = 0;  // Before it.
+  NotAfter not_after;
+};
+// Fails if over `most` words come before it.
+Result<Ending> ParseEnding(const Request& request, size_t least, size_t most);
+
 // RANGE's options from the third word on. Without `paged`, only its bounds.
 Result<RangeQuery> ParseRange(const Request& request, bool paged);
 

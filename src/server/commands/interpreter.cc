@@ -115,6 +115,8 @@ Result<const CommandSpec*> Interpreter::Admit(const Request& request, IsStale is
   }
   if (Queues(*spec)) {
     RETURN_IF_ERROR(CheckQueueable(*spec, request));
+  } else if (spec->changes() && spec->Has(kQueues) && RequiresMulti(client_)) {
+    return LostPartOfTransaction("MULTI");
   } else if (spec->changes() && is_stale(*spec)) {
     return StaleWrite();
   } else if (spec->changes() && client_.session.abandoned()) {

@@ -118,6 +118,21 @@ def test_a_transaction_that_is_sent_again_is_not_said_to_have_failed(port, conne
     assert connect(port).pipeline(name, *transaction)[-1].word == "UNKNOWN"
 
 
+@pytest.mark.parametrize("name", ["require-multi", "checkout:require-multi:require-watch"])
+def test_the_name_can_require_a_multi_of_each_plain_write(port, connect, key, name):
+    wire = connect(port)
+    assert wire("CLIENT", "SETNAME", name) == "OK"
+    assert wire.pipeline(("WATCH", key), ["MULTI"], ("INCR", key), ["EXEC"])[-1] == [1]
+    rest = [("SET", key, 9), ("SET", key, 9, "GET"), ("INCR", key), ("DEL", key), ["EXEC"]]
+    assert [reply.word for reply in wire.pipeline(*rest)] == ["UNKNOWN"] * len(rest)
+    assert wire("GET", key) == b"1"
+
+
+def test_an_exec_that_is_sent_again_alone_is_not_said_to_have_failed(port, connect):
+    name = ("CLIENT", "SETNAME", "require-watch")
+    assert connect(port).pipeline(name, ["EXEC"])[-1].word == "UNKNOWN"
+
+
 @pytest.mark.xfail(strict=True, raises=LostUpdateError, reason="it looks like a plain write")
 def test_the_rest_of_a_transaction_that_lost_its_multi_is_not_applied(port, connect, key):
     wire = connect(port)

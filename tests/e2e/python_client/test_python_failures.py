@@ -315,9 +315,6 @@ def test_a_write_that_was_given_up_is_not_left_for_the_kernel_to_deliver(relay, 
     assert was_reset
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/late-repin-shortens-a-pin.md"
-)
 def test_a_held_copy_of_a_repin_does_not_undo_a_later_one(relay, forward, shared_cluster):
     node = shared_cluster.nodes[0]
     pin_id, _ = node.call("PIN", "LATEST", 600)

@@ -113,6 +113,77 @@ def test_a_write_that_the_python_client_gave_up_never_lands(node, key, monkeypat
         db.insert(key, "newer")
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        "PIN LATEST 60",
+        "PIN LATEST 60 TOKEN t",
+        "REPIN {pin} 1",
+        "UNPIN {pin}",
+        "CONFIG SET retention 20s lease 3s",
+        "CONFIG SET slowlog-log-slower-than 5",
+        "STEPDOWN",
+        "STEPDOWN {leader}",
+        "UPGRADE 3",
+    ],
+)
+def test_other_changes_take_a_deadline_too(start_cluster, connect, command):
+    cluster = start_cluster(2)
+    wire = connect(cluster.follower())
+    pin, now = wait_until(lambda: cluster.follower().call("PIN", "LATEST", 600))
+    words = command.format(pin=pin, leader=cluster.leader().name).split()
+
+    def state():
+        settings = [wire("CONFIG", "GET", name) for name in ("*", "slowlog-log-slower-than")]
+        return settings, [(pin, left > 60) for pin, _, left in wire("PINS")]
+
+    before = state()
+    assert wire(*words, "NOTAFTER", now - SECOND).word == "LATE"
+    for rest in [], ["soon"], [now, "NOTAFTER", now + HOUR], [now + HOUR, "more"]:
+        assert wire(*words, "NOTAFTER", *rest).word == "ERR"
+    assert state() == before
+    wait_until(lambda: cluster.follower().call(*words, "notafter", now + HOUR))
+
+
+@pytest.mark.parametrize(
+    ("text", "call"),
+    [
+        (b"retention", lambda db, _: db.config_set("retention", "20s")),
+        (b"STEPDOWN", lambda db, _: db.step_down()),
+        (b"LATEST", lambda db, _: db.pin("LATEST", 3600)),
+        (b"REPIN", lambda db, pin: db.repin(pin, 1)),
+        (b"UNPIN", lambda db, pin: db.unpin(pin)),
+    ],
+)
+def test_another_change_that_the_python_client_gave_up_never_lands(start_cluster, text, call):
+    [node] = start_cluster(1).nodes
+    pin, _ = wait_until(lambda: node.call("PIN", "LATEST", 600))
+    with (
+        proxy_that_holds(node, text, copies=1) as (address, deliver),
+        varve.connect(address, patience=0) as db,
+    ):
+        with pytest.raises(varve.UnknownOutcomeError):
+            call(db, pin)
+        assert deliver() == {b"-LATE"}
+
+
+def test_a_pin_is_renewed_while_repin_outwaits_a_copy():
+    with stand_in() as relay:
+        relay.script = lambda _: None if len(relay.copies) == 1 else b"+OK"
+        with varve.connect(relay.address) as db:
+            db.repin(7, 2)
+        assert int(relay.copies[0][-1]) < relay.clock()
+    assert len(relay.copies) > 4
+
+
+def test_a_setting_reaches_a_node_that_takes_no_deadline_for_it():
+    with stand_in() as relay:
+        relay.script = lambda words: b'-ERR unknown setting "notafter"' if words[4:] else b"+OK"
+        with varve.connect(relay.address) as db:
+            db.config_set("retention", "20s")
+    assert [len(copy) for copy in relay.copies] == [6, 4]
+
+
 class LandedLateError(Exception):
     pass
 

@@ -518,11 +518,8 @@ def test_a_pipeline_that_is_half_closed_a_moment_later_is_served(lone, connect):
 )
 @pytest.mark.parametrize("newer", [b"newer", None], ids=["set", "deleted"])
 def test_a_write_that_timed_out_quickly_does_not_land_on_a_newer_one(
-    start_cluster, connect, request, requests, newer
+    start_cluster, connect, requests, newer
 ):
-    if ["EXEC"] in requests and newer is None:
-        reason = "deleting an absent key leaves nothing to yield to"
-        request.applymarker(pytest.mark.xfail(raises=OverwrittenError, reason=reason))
     [node] = start_cluster(nodes=1, lease="10s", store_delay="400ms").nodes
     wait_until(lambda: node.call("SET", "a", "old"))
     wire, elsewhere = connect(node), connect(node)

@@ -21,6 +21,7 @@ class WriteGateTest : public testing::Test {
     Submission submission{.proposal = {.session = session_, .command = std::move(command)},
                           .arrived = Now(),
                           .deadline = Now() + time,
+ .client_wait = client_wait_,
                           .surplus = surplus};
     Answer answer = submission.answer.future();
     gate_.Add(std::move(submission), Now());
@@ -48,6 +49,7 @@ class WriteGateTest : public testing::Test {
   static Tuning WithNoSpareWindow() { return {.window_spare_bytes = 1}; }
 
   uint64_t session_ = 1;
+  std::shared_ptr<ClientWait> client_wait_ = std::make_shared<ClientWait>();
   Sandbox box_;
   ViewCell views_;
   Freezes freezes_{views_, nullptr};
@@ -100,6 +102,19 @@ TEST_F(WriteGateTest, HoldsCommitsButNoOtherCommandWhileTheWindowIsFull) {
   ASSERT_EQ(passed_.size(), 2);
   EXPECT_TRUE(std::holds_alternative<Commit>(passed_.back().submission.proposal.command));
   EXPECT_FALSE(held.ready());
+}
+
+TEST_F(WriteGateTest, RefusesACommitWhoseClientMayHaveTimedOutWhileItWasHeld) {
+  ShrinkWindow();
+  std::ignore = Add();
+  Answer held = Add();
+  gate_.Release();
+  box_.RunFor(200ms);
+  client_wait_->closed_at = Now();
+  JudgeAfter(1ms);
+  ASSERT_TRUE(held.ready());
+  EXPECT_FALSE(held.Take().ok());
+  EXPECT_TRUE(passed_.empty());
 }
 
 TEST_F(WriteGateTest, LetsTheLeadersSharePassAFullWindow) {

@@ -101,6 +101,29 @@ TEST_P(LateLanding, IsRefusedByALeaderThatWasFrozenPastTheDeadline) {
   EXPECT_EQ(Outcome(leader_.Submit(Booking(1s))), "OK");
 }
 
+TEST_P(LateLanding, OfASettingIsRefusedAfterAFreezeToo) {
+  const auto shorten = [this] {
+    return Configure{.changes = {{"retention", 20s}}, .not_after = Booking(1s).not_after};
+  };
+  const Configure held = shorten();
+  Freeze();
+  cluster_.RunFor(1s + kDeadlineSlack);
+  auto change = leader_.SubmitAsync(held);
+  leader_.Thaw();
+  EXPECT_THAT(Outcome(change.get()), testing::AnyOf("LATE", "OVERLOADED"));
+  cluster_.RunFor(80s);
+  EXPECT_EQ(leader_.view()->state->settings.retention, 1h);
+  EXPECT_EQ(Outcome(cluster_.nodes()[1].Submit(shorten())), "OK");
+}
+
+TEST_P(LateLanding, OfASettingHoldsUpLatestReadsToo) {
+  const Configure change{.changes = {{"retention", 20s}}, .not_after = Booking(1s).not_after};
+  const SimStore::Trap stall(cluster_.store(), Creates("log/", leader_), Fate::kFail);
+  auto verdict = leader_.SubmitAsync(change);
+  cluster_.RunFor(1s);
+  ExpectOnEachNode(When::Latest(), "LAGGING");
+}
+
 TEST_P(LateLanding, StarvesNoReadThoughEveryWriteIsOverdue) {
   cluster_.store().conditions().least_latency = cluster_.store().conditions().most_latency = 100ms;
   std::vector<Pending<Result<Receipt>>> writes;

@@ -55,8 +55,12 @@ class Deadlines:
 
     def outwait(self) -> None:
         """Returns once a LATEST read settles whether any copy has committed."""
-        for copy in self._in_doubt:
-            time.sleep(max(copy.passed_by + _SLACK_SECONDS - time.monotonic(), 0))
+        time.sleep(self.seconds_in_doubt())
+
+    def seconds_in_doubt(self) -> float:
+        """How much longer a copy that got no verdict may commit."""
+        now = time.monotonic()
+        return max([0, *(copy.passed_by + _SLACK_SECONDS - now for copy in self._in_doubt)])
 
     def _fit(self, deadline: int) -> int:
         """Whichever copy commits, its token must outlive the deadlines of all the others."""

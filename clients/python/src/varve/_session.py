@@ -7,12 +7,13 @@ from typing import Any
 
 from . import errors
 from ._attempts import Attempts
+from ._changes import TimedChange, change
 from ._high_water import HighWater
 from ._router import LONGEST_READ_SECONDS, Router
 from ._writer import write
 from .values import Data, Pin, Row, When, Word, when_word
 
-# The extra time for DIGEST, CHECKPOINT and STEPDOWN, which a node need not answer within 4 s.
+# The extra time for DIGEST and CHECKPOINT, which a node need not answer within 4 s.
 SLOW_SECONDS = 3600
 
 
@@ -53,16 +54,12 @@ class Session:
         return reply
 
     def change(self, words: Sequence[Word], *, repeatable: bool, busy_seconds: float = 0) -> Any:
-        """For a command with no token, whose error must say whether it may have taken effect."""
+        """For a command with no token or deadline."""
         attempts = Attempts(self._patience, repeatable=repeatable)
-        try:
-            return self._router.call(words, attempts, busy_seconds=busy_seconds)
-        except (errors.UnknownOutcomeError, errors.NoPinError):
-            raise
-        except errors.VarveError as error:
-            if not attempts.doubtful:
-                raise
-            raise errors.UnknownOutcomeError(f"it may or may not take effect: {error}") from error
+        return change(self._router, words, attempts, busy_seconds=busy_seconds)
+
+    def timed(self) -> TimedChange:
+        return TimedChange(self._router, self._patience)
 
     def write(self, words: list[Word], token: Data | None) -> int:
         return self.seen.reach(write(self._router, words, token, self._patience))
@@ -77,23 +74,27 @@ class Session:
             for name, (value, version) in zip(names, entries, strict=True)
         ]
 
-    def pin(self, at: When, seconds: int) -> Pin:
+    def pin(self, at: When, seconds: int, timed: TimedChange | None = None) -> Pin:
+        send = timed.send if timed else self.call
         least = self.seen.least(when_word(at), self.now)
         try:
-            pin_id, ts = self.call("PIN", when_word(at), seconds, "TOKEN", secrets.token_hex(16))
+            pin_id, ts = send("PIN", when_word(at), seconds, "TOKEN", secrets.token_hex(16))
         except errors.InvalidRequestError as error:
             if "number of arguments" not in str(error):  # Release 0.1.0 takes no token here.
                 raise
-            pin_id, ts = self.call("PIN", when_word(at), seconds)
+            pin_id, ts = send("PIN", when_word(at), seconds)
+        if timed:
+            timed.outwait_renewing(pin_id, seconds)
         if ts < least:
             try:
-                return self.pin(least, seconds)
+                return self.pin(least, seconds, timed)
             finally:
                 with contextlib.suppress(errors.VarveError):  # It then expires by itself.
                     self.unpin(pin_id)
         return Pin(pin_id, self.seen.reach(ts), seconds)
 
     def repin(self, pin_id: int, seconds: int) -> None:
+        """For a snapshot. A late copy does it no harm, and a refusal after a freeze would."""
         # It never waits for memory, and a pin cannot wait for a node that only seems busy.
         self._router.call(["REPIN", pin_id, seconds], Attempts(self._patience))
 

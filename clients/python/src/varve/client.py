@@ -9,7 +9,7 @@ from typing import Any
 from ._connection import Access
 from ._paging import PageQuery, parse_rows
 from ._router import LONGEST_READ_SECONDS, Router
-from ._session import SLOW_SECONDS, Session
+from ._session import Session
 from .ops import Op
 from .snapshot import Snapshot
 from .values import (
@@ -30,6 +30,8 @@ from .values import (
 )
 
 _ALL_KEYS = KeyRange()
+# A node may wait 7 s for the leader, and 15 s for its successor.
+_HANDOVER_SECONDS = 22
 # These would change a connection that later requests share.
 _STATEFUL = {"AUTH", "HELLO", "LOGIN", "MULTI", "QUIT", "READONLY", "RESET", "SELECT", "WATCH"}
 
@@ -81,7 +83,7 @@ class Client:
 
     def snapshot(self, at: When = "LATEST", *, pin_seconds: int = 60) -> Snapshot:
         """Pins `at` until the snapshot closes, or until `pin_seconds` after this process dies."""
-        return Snapshot(self._session, self.pin(at, pin_seconds))
+        return Snapshot(self._session, self._session.pin(at, pin_seconds))
 
     def now(self) -> int:
         return self._session.now()
@@ -167,13 +169,15 @@ class Client:
         return self._write(["COMMIT", *itertools.chain.from_iterable(ops)], None, read_at, token)
 
     def pin(self, at: When, seconds: int) -> Pin:
-        return self._session.pin(at, seconds)
+        return self._session.pin(at, seconds, self._session.timed())
 
     def repin(self, pin_id: int, seconds: int) -> None:
-        self._session.repin(pin_id, seconds)
+        timed = self._session.timed()
+        timed.send("REPIN", pin_id, seconds)
+        timed.outwait_renewing(pin_id, seconds)
 
     def unpin(self, pin_id: int) -> None:
-        self._session.unpin(pin_id)
+        self._session.timed().send("UNPIN", pin_id)
 
     def pins(self) -> list[Pin]:
         return [Pin(*item) for item in self._session.call("PINS")]
@@ -183,7 +187,7 @@ class Client:
 
     def step_down(self, successor: str | None = None) -> None:
         words = ["STEPDOWN"] if successor is None else ["STEPDOWN", successor]
-        self._session.change(words, repeatable=False, busy_seconds=SLOW_SECONDS)
+        self._session.timed().send(*words, repeatable=False, extra_seconds=_HANDOVER_SECONDS)
 
     def nodes(self) -> list[Node]:
         return parse_nodes(self._session.call("NODES"))
@@ -200,7 +204,7 @@ class Client:
 
     def config_set(self, name: str, duration: str) -> None:
         # If a second copy succeeded, the first could still land on a later change.
-        self._session.change(["CONFIG", "SET", name, duration], repeatable=False)
+        self._session.timed().send("CONFIG", "SET", name, duration, repeatable=False)
 
     def execute(self, command: Data, *arguments: Word) -> Any:
         """The raw reply to any other command. It has no token, so a copy in doubt is the last."""

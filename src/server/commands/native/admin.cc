@@ -34,7 +34,7 @@ Task<Status> SubmitForOk(Call call, Command command) {
 
 // The id that a PIN's token stands for, or zero if it has none. It lies above the timestamps that
 // other pins have for ids, and still fits the numbers of JavaScript.
-Result<int64_t> ParsePinId(const Request& request) {
+Result<int64_t> ParsePinId(const Request& request, Ending ending) {
   constexpr uint64_t kLeastId = uint64_t{1} << 52;
   Arguments arguments(request, 3);
   int64_t id = 0;
@@ -42,7 +42,7 @@ Result<int64_t> ParsePinId(const Request& request) {
     ASSIGN_OR_RETURN(const std::string_view token, arguments.Token());
     id = static_cast<int64_t>(kLeastId + Checksum(token) % kLeastId);
   }
-  if (!arguments.done()) return arguments.Unexpected();
+  if (arguments.left() != request.size() - ending.words) return arguments.Unexpected();
   return id;
 }
 
@@ -50,14 +50,16 @@ Task<Status> RunPin(Call call) {
   Session& session = call.client.session;
   CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
   CO_ASSIGN_OR_RETURN(const Duration lifetime, ParseLifetime(call.request[2]));
-  CO_ASSIGN_OR_RETURN(const int64_t id, ParsePinId(call.request));
+  CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 3, SIZE_MAX));
+  CO_ASSIGN_OR_RETURN(const int64_t id, ParsePinId(call.request, ending));
   const Instant deadline = Now() + kAnswerTimeout;
   Timestamp ts = AddPin::kNow;
   if (when != When::Latest() && when != When::Recent()) {
     CO_ASSIGN_OR_RETURN(ts, co_await session.Resolve(when));
   }
+  const AddPin pin{.ts = ts, .lifetime = lifetime, .id = id, .not_after = ending.not_after};
   CO_ASSIGN_OR_RETURN(const Receipt receipt,
-                      co_await SubmitBy(deadline, session, AddPin{ts, lifetime, id}));
+                      co_await SubmitBy(deadline, session, pin));
   call.reply.Array(2);
   call.reply.Integer(receipt.number);
   call.reply.Integer(ts == AddPin::kNow ? receipt.ts : ts);
@@ -67,12 +69,14 @@ Task<Status> RunPin(Call call) {
 Task<Status> RunRepin(Call call) {
   CO_ASSIGN_OR_RETURN(const int64_t id, ParseNumber(call.request[1]));
   CO_ASSIGN_OR_RETURN(const Duration lifetime, ParseLifetime(call.request[2]));
-  co_return co_await SubmitForOk(call, RenewPin{id, lifetime});
+  CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 3, 3));
+  co_return co_await SubmitForOk(call, RenewPin{.id = id, .lifetime = lifetime, .not_after = ending.not_after});
 }
 
 Task<Status> RunUnpin(Call call) {
   CO_ASSIGN_OR_RETURN(const int64_t id, ParseNumber(call.request[1]));
-  co_return co_await SubmitForOk(call, RemovePin{id});
+  CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 2, 2));
+  co_return co_await SubmitForOk(call, RemovePin{.id = id, .not_after = ending.not_after});
 }
 
 Task<Status> RunPins(Call call) {
@@ -94,13 +98,13 @@ Task<Status> RunCheckpoint(Call call) {
 }
 
 Task<Status> RunStepDown(Call call) {
-  if (call.request.size() > 2) co_return WrongArity("stepdown");
+  CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 1, 2));
   std::string successor;
-  if (call.request.size() == 2) {
+  if (ending.words == 2) {
     CO_RETURN_IF_ERROR(ValidateNodeName(call.request[1]));
     successor = call.request[1];
   }
-  CO_RETURN_IF_ERROR(co_await call.client.session.StepDown(std::move(successor)));
+  CO_RETURN_IF_ERROR(co_await call.client.session.StepDown(std::move(successor), ending.not_after));
   call.reply.Ok();
   co_return kOk;
 }
@@ -110,7 +114,8 @@ Task<Status> RunUpgrade(Call call) {
   if (format < 1 || !std::in_range<FormatNumber>(format)) {
     co_return Invalid("a format is a number from 1 to 255, not {}", format);
   }
-  CO_RETURN_IF_ERROR(co_await call.client.session.Upgrade(static_cast<FormatNumber>(format)));
+  CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 2, 2));
+  CO_RETURN_IF_ERROR(co_await call.client.session.Upgrade(static_cast<FormatNumber>(format), ending.not_after));
   call.reply.Ok();
   co_return kOk;
 }
@@ -161,12 +166,12 @@ Task<Status> RunConfigGet(Call call) {
 
 Result<Configure> ParseChanges(const Request& request) {
   constexpr size_t kLongestWord = 64;
-  if (request.size() < 4 || request.size() % 2 != 0 ||
-      request.size() > 2 + 2 * (kSettingSpecs.size() + 1)) {
+  ASSIGN_OR_RETURN(const Ending ending, ParseEnding(request, 4, SIZE_MAX));
+  if (ending.words < 4 || ending.words % 2 != 0 || ending.words > 2 + 2 * (kSettingSpecs.size() + 1)) {
     return WrongArity("config|set");
   }
-  Configure configure;
-  for (size_t i = 2; i < request.size(); i += 2) {
+  Configure configure{.not_after = ending.not_after};
+  for (size_t i = 2; i < ending.words; i += 2) {
     if (IsWord(request[i], kDeputiesSetting)) {
       ASSIGN_OR_RETURN(configure.deputies, ParseDeputies(request[i + 1]));
       continue;
@@ -199,12 +204,12 @@ const CommandSpec* RefineConfig(const Request& request) {
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"pin", -3, RunPin, kChanges},
-    {"repin", 3, RunRepin, kChanges},
-    {"unpin", 2, RunUnpin, kChanges},
+    {"repin", -3, RunRepin, kChanges},
+    {"unpin", -2, RunUnpin, kChanges},
     {"pins", 1, RunPins},
     {"checkpoint", 1, RunCheckpoint},
     {"stepdown", -1, RunStepDown, kChanges},
-    {"upgrade", 2, RunUpgrade, kChanges},
+    {"upgrade", -2, RunUpgrade, kChanges},
     {"nodes", 1, RunNodes},
     {"info", -1, RunInfo, kQueues},
     {"config", -2, RunConfig, 0, {}, RefineConfig},

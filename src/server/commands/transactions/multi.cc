@@ -51,13 +51,7 @@ Task<Status> Execute(Call call, Multi& multi, Watches watches) {
     call.reply.Fail("EXECABORT Transaction discarded because of previous errors.");
     co_return kOk;
   }
-  // Nil would say that it was not applied, but a library also resends what it had no reply to.
-  if (HasLostWatch(call.client, watches)) {
-    co_return Error{ErrorCode::kUnknown,
-                    "this connection's name requires a WATCH, and it has none, so this copy of the "
-                    "transaction was not applied. If the client has reconnected, an earlier copy "
-                    "may have been: read the keys before you try again"};
-  }
+  if (HasLostWatch(call.client, watches)) co_return LostPartOfTransaction("WATCH");
   const std::vector<Step> steps(std::move_iterator(multi.steps.begin()),
                                 std::move_iterator(multi.steps.end()));
   multi.steps.clear();
@@ -76,6 +70,9 @@ Task<Status> Execute(Call call, Multi& multi, Watches watches) {
 
 Task<Status> RunExec(Call call) {
   Client& client = call.client;
+  if (!client.multi && (RequiresMulti(client) || HasLostWatch(client, client.watches))) {
+    co_return LostPartOfTransaction("MULTI");
+  }
   if (!client.multi) co_return Invalid("EXEC without MULTI");
   // The watches are still held, and their keys are copied into the commit.
   client.multi->bytes += 2 * client.watches.bytes;

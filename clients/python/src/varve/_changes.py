@@ -1,0 +1,63 @@
+"""Sends the commands that change a cluster, but are no writes and so have no receipt."""
+
+import re
+import time
+from collections.abc import Sequence
+from typing import Any
+
+from . import errors
+from ._attempts import Attempts
+from ._deadlines import Deadlines
+from ._router import Router
+from .values import Word
+
+# How a node of release 0.3.0, which a rolling upgrade may have left, refuses such a deadline.
+_NO_DEADLINES = re.compile("notafter|number of arguments|slowlog", re.IGNORECASE)
+_RENEWALS_PER_LIFETIME = 3
+
+
+def change(
+    router: Router,
+    words: Sequence[Word],
+    attempts: Attempts,
+    extra_seconds: float = 0,
+    busy_seconds: float = 0,
+) -> Any:
+    """The reply, or an error that says whether the command may have taken effect."""
+    try:
+        return router.call(words, attempts, extra_seconds, busy_seconds=busy_seconds)
+    except (errors.UnknownOutcomeError, errors.NoPinError):
+        raise
+    except errors.VarveError as error:
+        if not attempts.doubtful:
+            raise
+        raise errors.UnknownOutcomeError(f"it may or may not take effect: {error}") from error
+
+
+class TimedChange:
+    """One call's copies, each with a deadline, so that none takes effect after the call."""
+
+    def __init__(self, router: Router, patience: float) -> None:
+        self._router = router
+        self._patience = patience
+        self._deadlines = Deadlines()
+
+    def send(self, *words: Word, repeatable: bool = True, extra_seconds: float = 0) -> Any:
+        """If it is `repeatable` and succeeds, an earlier copy may still be on its way."""
+        attempts = Attempts(self._patience, repeatable=repeatable, deadlines=self._deadlines)
+        try:
+            return change(self._router, words, attempts, extra_seconds)
+        except errors.VarveError as error:
+            self._deadlines.outwait()
+            invalid = isinstance(error, errors.InvalidRequestError)
+            if not invalid or not _NO_DEADLINES.search(str(error)):
+                raise
+        attempts.deadlines = None
+        return change(self._router, words, attempts, extra_seconds)
+
+    def outwait_renewing(self, pin_id: int, seconds: int) -> None:
+        """Waits until no copy is on its way. The pin may be shorter than that."""
+        interval = seconds / _RENEWALS_PER_LIFETIME
+        while left := self._deadlines.seconds_in_doubt():
+            time.sleep(min(left, interval))
+            self.send("REPIN", pin_id, seconds)
