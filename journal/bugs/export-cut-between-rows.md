@@ -1,13 +1,20 @@
-# An export that is cut between two rows looks whole
+# An export that was cut between two rows looked whole
 
-State: open
+State: fixed, but for one that is cut before its first row, which no reader can tell
 
-[An earlier fix](killed-export-looks-whole.md) left this. An export to a pipe that is killed before its first row, or cut at a line's end by a later stage such as `ssh`,
-passes `import`. The stage that failed exits with an error. `export FILE` is not affected.
+Cost: to import the start of an export, as from `head`, takes `--partial`
 
-| Option | Why not |
+[An earlier fix](killed-export-looks-whole.md) left this. An export that a later stage such as `ssh` cut at a line's end passed `import`, since nothing said that more should follow.
+
+**Fix.** JSON allows blanks before a closing brace. The first row has one there and the last has two, and `import` counts both kinds. Other readers see the same rows, and files with no marks import as before.
+
+| Option that lost | Why |
 | --- | --- |
-| A closing line | Other readers take every line for a row, and `import` must take files that have none, or a part made with `head` or `grep` |
+| A closing line | Other readers take every line for a row |
+| Mark every row but the last | Nearly any part made with `grep` would be refused |
 | Write `{` before asking for rows | An export of no rows could not take it back |
+| Write a blank line for no rows, and refuse empty input | A reader that parses each line fails on it, and so would every empty file |
 
-**Test.** `test_import_refuses_an_export_that_was_cut_between_rows` in `tests/e2e/transfer/test_export_output.py` is expected to fail.
+**What is left.** A process can be killed before it writes a byte, and no bytes are the only JSON Lines with no rows. So only the exit code tells those two apart.
+
+**Test.** `test_import_refuses_an_export_that_was_cut_between_rows` in `tests/e2e/transfer/test_export_output.py`. Its case with no lines is expected to fail.

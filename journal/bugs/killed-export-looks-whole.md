@@ -11,6 +11,6 @@ length, in 3 kills of 150.
 
 The text now goes in pieces of at most `PIPE_BUF`, which a pipe takes whole or not at all, and each ends inside a row. What
 happens to the bytes after that is out of reach: a broken `ssh` can still cut at the end of a line. ([Files](killed-export-to-file-looks-whole.md) needed more.)
-It gives an exit code. Only a closing line could show that, and it would break other readers of the format.
+[A later fix](export-cut-between-rows.md) shows that too.
 
 `test_import_refuses_the_output_of_an_export_that_was_killed_in_a_write` in `tests/e2e/transfer/test_export_output.py` shows it.

@@ -18,6 +18,7 @@ struct Options {
   std::string path = "-";
   transfer::CsvOptions csv;
   std::string prefix;
+  bool partial = false;
   bool quiet = false;
 };
 
@@ -36,7 +37,7 @@ Result<transfer::ImportReport> ImportRows(const Options& options, transfer::RowP
 
 Result<transfer::ImportReport> ImportFile(const Options& options) {
   if (options.csv.key_column.empty()) {
-    transfer::JsonLinesParser parser;
+    transfer::JsonLinesParser parser(options.partial);
     return ImportRows(options, parser);
   }
   transfer::CsvParser parser(options.csv);
@@ -86,6 +87,7 @@ Action DefineImport(CLI::App& command) {
   AddChoice(command, "--decoration", options->csv.decoration,
             "For a CSV row such as ---- or (3 rows)");
   command.add_option("--prefix", options->prefix, "Put this before every key")->type_name("TEXT");
+  command.add_flag("--partial", options->partial, "Accept an export that lacks its last row");
   command.add_flag("--quiet,-q", options->quiet, "Show no progress");
   return [options] { return ImportAndReport(*options); };
 }

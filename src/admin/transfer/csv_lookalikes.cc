@@ -56,8 +56,12 @@ bool IsComment(std::string_view text) {
 
 bool HasLetter(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isalpha); }
 
+bool HasDigit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
+
+bool HasCapital(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isupper); }
+
 bool IsNumber(std::string_view text) {
-  return std::ranges::any_of(text, absl::ascii_isdigit) &&
+  return HasDigit(text) &&
          text.find_first_not_of("0123456789+-.,/: ") == std::string_view::npos;
 }
 
@@ -130,6 +134,28 @@ bool LooksLikeDecoration(Cells cells) {
 
 bool LooksLikeRemark(Cells cells) {
   return cells.size() == 1 && absl::StrContains(cells.front(), ' ');
+}
+
+bool LooksLikeProse(std::string_view words) {
+  const std::string_view last = words.substr(words.rfind(' ') + 1);
+  // Unlike a name such as "Acme Inc."
+  const bool ends_sentence = !last.empty() && absl::ascii_islower(last.front()) &&
+                             last.find_first_of(".?!") == last.size() - 1;
+  return ends_sentence || words.ends_with(':');
+}
+
+bool KeyStyles::RulesOut(std::string_view words) const {
+  return !empty_ && !HasDigit(words) && (StandsOut(words) || LooksLikeProse(words));
+}
+
+void KeyStyles::Add(std::string_view key) {
+  empty_ = false;
+  any_has_capital_ |= HasCapital(key);
+  all_have_digits_ &= HasDigit(key);
+}
+
+bool KeyStyles::StandsOut(std::string_view text) const {
+  return !empty_ && (all_have_digits_ || (!any_has_capital_ && HasCapital(text)));
 }
 
 }  // namespace varve::transfer

@@ -38,4 +38,24 @@ bool LooksLikeDecoration(Cells cells);
 // Whether the record is a few words in the first column alone, as a spreadsheet's footer is.
 bool LooksLikeRemark(Cells cells);
 
+// Whether the words end as a sentence or a heading does.
+bool LooksLikeProse(std::string_view words);
+
+// How a file's keys have been written so far, from which a header or a remark stands out.
+class KeyStyles {
+ public:
+  void Add(std::string_view key);
+  bool empty() const { return empty_; }
+
+  // Whether a word would: every key has a digit, or none has a capital as it does.
+  bool StandsOut(std::string_view text) const;
+  // Whether several words, alone on their line, are too unlike the keys to pass for one.
+  bool RulesOut(std::string_view words) const;
+
+ private:
+  bool empty_ = true;
+  bool any_has_capital_ = false;
+  bool all_have_digits_ = true;
+};
+
 }  // namespace varve::transfer

@@ -2,18 +2,10 @@
 
 #include <algorithm>
 
-#include <absl/strings/ascii.h>
-
-#include "admin/transfer/csv_lookalikes.h"
 #include "admin/transfer/line_reader.h"
 #include "admin/transfer/text.h"
 
 namespace varve::transfer {
-namespace {
-
-bool HasDigit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
-
-}  // namespace
 
 void CsvParser::Lookalike::Skip(uint64_t line) {
   if (skipped++ == 0) first_skipped_line = line;
@@ -91,9 +83,9 @@ Status CsvParser::ParseRow(std::string_view text, uint64_t line, FileRows& rows)
     ASSIGN_OR_RETURN(const std::vector<std::string> cells, printed_->Split(text, line));
     if (!cells.empty()) return TakeRecord(cells, line, /*barred=*/true, rows);
   }
-  if (!printed_ && !keys_have_digits_.has_value() && !splitter_->open() &&
+  if (!printed_ && keys_.empty() && !splitter_->open() &&
       decoration_.choice == Choice::kSkip) {
-    printed_ = PrintedTable::Of(header_, text);
+    ASSIGN_OR_RETURN(printed_, PrintedTable::Of(header_, text));
   }
   ASSIGN_OR_RETURN(const bool whole, splitter_->Feed(text, line));
   if (!whole) return kOk;
@@ -110,7 +102,7 @@ Status CsvParser::TakeRecord(Cells cells, uint64_t line, bool barred, FileRows& 
 }
 
 Status CsvParser::NoteKey(const FileRow& row) {
-  keys_have_digits_ = keys_have_digits_.value_or(true) && HasDigit(row.key);
+  keys_.Add(row.key);
   keys_have_blanks_ |= row.key.find(' ') != std::string::npos;
   if (!keys_have_blanks_ || remark_line_ == 0) return kOk;
   return BadLine(row.line,
@@ -123,8 +115,8 @@ Result<bool> CsvParser::IsData(Cells record, uint64_t line, bool barred) {
   const Cells cells = WithoutEmptyEnd(record);
   if (cells.empty()) return false;
   const Cells names = header_.names;
-  const bool names_key = keys_have_digits_.value_or(false) && header_.key_index < cells.size() &&
-                         SameName(cells[header_.key_index], key_column_);
+  const bool names_key = header_.key_index < cells.size() &&
+                         SameName(cells[header_.key_index], key_column_) && keys_.StandsOut(cells[header_.key_index]);
   if (headers_.choice != Choice::kKeep &&
       (names_key || LooksLikeHeader(cells, names, header_.key_index, key_column_))) {
     if (!std::ranges::equal(cells, names, SameName)) {
@@ -176,7 +168,7 @@ bool CsvParser::IsRemark(Cells cells) const {
   if (keys_have_blanks_ || !LooksLikeRemark(cells)) return false;
   // With one column every key stands alone, so words must also differ from the keys so far.
   return header_.names.size() > 1 ||
-         (keys_have_digits_.value_or(false) && !HasDigit(cells.front()));
+         keys_.RulesOut(cells.front());
 }
 
 Result<FileRow> CsvParser::MakeRow(Cells cells, uint64_t line) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "admin/transfer/csv_header.h"
+#include "admin/transfer/csv_lookalikes.h"
 #include "admin/transfer/csv_splitter.h"
 #include "admin/transfer/printed_table.h"
 #include "admin/transfer/row_parser.h"
@@ -77,8 +78,7 @@ class CsvParser final : public RowParser {
   bool keys_have_blanks_ = false;  // Then words alone in a row are no sign of a remark.
   uint64_t remark_line_ =
       0;  // The first that was skipped as one, though it had all of a row's cells.
-  // Whether every key so far has a digit, so that words stand out. Unset before the first row.
-  std::optional<bool> keys_have_digits_;
+  KeyStyles keys_;
 };
 
 }  // namespace varve::transfer

@@ -39,6 +39,7 @@ class RowWriter {
   // Gives whether anyone still reads the output.
   Task<Result<bool>> Write(client::Page page) {
     for (const client::Row& row : page.rows) {
+      if (++rows_ == 2) Mark(kFirstRowMark);
       const size_t start = text_.size();
       (json_ ? AppendJsonLine : AppendTextLine)(text_, row, keys_only_);
       if (file_end_) KeepEndOffBlock(start);
@@ -49,6 +50,7 @@ class RowWriter {
   }
 
   Status Finish() {
+    if (rows_ > 1) Mark(kLastRowMark);
     RETURN_IF_ERROR(output_.Write(text_));
     return output_.Finish();
   }
@@ -61,11 +63,19 @@ class RowWriter {
  private:
   static constexpr std::string_view kRowEnd = "}\n";
 
+  // Adds to the row whose end is held.
+  void Mark(std::string_view mark) {
+    if (held_bytes_ == 0) return;
+    text_.insert(text_.size() - held_bytes_, mark);
+    if (file_end_) *file_end_ += mark.size();
+  }
+
   // A kill, a full disk or a limit on size cuts a file where a block ends. So a row that would end
   // there, with or without its newline, gets a space or two after its first brace.
   void KeepEndOffBlock(size_t row_start) {
     constexpr uint64_t kBlockBytes = 512;
-    for (*file_end_ += text_.size() - row_start; *file_end_ % kBlockBytes <= 1; ++*file_end_) {
+    const size_t mark_bytes = rows_ == 1 ? kFirstRowMark.size() : 0;
+    for (*file_end_ += text_.size() - row_start; (*file_end_ + mark_bytes) % kBlockBytes <= 1; ++*file_end_) {
       text_.insert(row_start + 1, " ");
     }
   }
@@ -96,6 +106,7 @@ class RowWriter {
   const size_t held_bytes_;
   Output& output_;
   std::string text_;
+  uint64_t rows_ = 0;
   // Where `text_` will end in a file that is written in place.
   std::optional<uint64_t> file_end_;
 };

@@ -14,6 +14,7 @@ namespace varve::transfer {
 namespace {
 
 constexpr std::string_view kBase64Suffix = "_base64";
+constexpr std::string_view kVersionLabel = R"(,"version":)";
 
 // Bytes with a NUL are rarely text, and as escapes they would take six times the room.
 void AppendField(std::string& out, std::string_view name, std::string_view bytes) {
@@ -87,7 +88,7 @@ void AppendJsonLine(std::string& out, const client::Row& row, bool keys_only) {
     out += ',';
     AppendField(out, "value", row.value);
   }
-  out.append(",\"version\":").append(fmt::format_int(row.version.value).c_str()).append("}\n");
+  out.append(kVersionLabel).append(fmt::format_int(row.version.value).c_str()).append("}\n");
 }
 
 Status JsonLinesParser::Parse(std::string_view text, uint64_t line, FileRows& rows) {
@@ -106,6 +107,8 @@ Status JsonLinesParser::Parse(std::string_view text, uint64_t line, FileRows& ro
   const rapidjson::ParseResult result = rapidjson::Reader().Parse(stream, handler);
   if (!result.IsError()) {
     rows.push_back({*std::move(handler.key), *std::move(handler.value), line});
+    NoteMark(text);
+    last_line_ = line;
     return kOk;
   }
   if (!handler.refusal.empty()) return BadLine(line, "{}", handler.refusal);
@@ -116,6 +119,23 @@ Status JsonLinesParser::Parse(std::string_view text, uint64_t line, FileRows& ro
   }
   return BadLine(line, "bad JSON at byte {}: {}", result.Offset() + 1,
                  rapidjson::GetParseError_En(result.Code()));
+}
+
+void JsonLinesParser::NoteMark(std::string_view text) {
+  if (!text.ends_with(" }")) return;
+  text.remove_suffix(1);
+  const std::string_view fields = text.substr(0, text.find_last_not_of(' ') + 1);
+  if (!fields.substr(0, fields.find_last_not_of("0123456789") + 1).ends_with(kVersionLabel)) return;
+  const std::string_view mark = text.substr(fields.size());
+  if (mark == kFirstRowMark) ++open_exports_;
+  if (mark == kLastRowMark) --open_exports_;
+}
+
+Status JsonLinesParser::Finish(FileRows& /*rows*/) {
+  if (parts_ || open_exports_ <= 0) return kOk;
+  return BadLine(last_line_ + 1,
+               "the input ends here, without the last row of the export that it holds, so it may "
+               "have been cut short. If you meant to import only a part, give --partial");
 }
 
 }  // namespace varve::transfer

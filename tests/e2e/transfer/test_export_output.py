@@ -151,7 +151,7 @@ def test_import_refuses_a_redirected_export_that_was_cut_at_a_block(
     whole = export("whole")
     assert whole.startswith(cut)  # So one who follows the file as it grows reads only rows.
     piped = varve("export", option).stdout
-    assert len(piped) == 128 * 1000
+    assert len(piped) == 128 * 1000 + 3  # The marks of the first row and the last.
     assert re.sub("(?m)^{ +", "{", whole) == earlier.decode() + piped
     assert varve("import", option, input=cut, check=False).returncode == 2
 
@@ -181,8 +181,18 @@ def test_a_full_pipe_is_waited_for_though_it_is_non_blocking(source):
     assert (lines, export.returncode) == (ROWS, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/export-cut-between-rows.md")
-@pytest.mark.parametrize("lines", [0, 10])
+NO_ROWS = pytest.mark.xfail(strict=True, reason="it is the whole export of no rows")
+
+
+@pytest.mark.parametrize("lines", [pytest.param(0, marks=NO_ROWS), 1, 10])
 def test_import_refuses_an_export_that_was_cut_between_rows(source, lines):
     cut = "".join(varve("export", source).stdout.splitlines(keepends=True)[:lines])
     assert varve("import", source, input=cut, check=False).returncode == 2
+    varve("import", "--partial", source, input=cut)
+
+
+def test_exports_may_be_joined_and_reordered_but_each_needs_its_end(source):
+    first, second, *_, last = varve("export", source).stdout.splitlines(keepends=True)
+    varve("import", source, input=last + second + first + first + last)
+    cut = varve("import", source, input=first + first + last, check=False)
+    assert (cut.returncode, "--partial" in cut.stderr) == (2, True)

@@ -322,6 +322,15 @@ IN_DOUBT = {
         {"--header-line=2": "1", "--headers=keep": "1,id"},
     ),
     "such a title with a number": ("id,456\nName,ID\nx,1\n", 2, {"--header-line=2": "1"}),
+    "a header with capitals that no key has": ("id,a\nhull,x\nID,b\n", 3, {"--headers=keep": "ID,hull"}),
+    **{
+        f"{text} below {key}": (f"id\n{key}\n{text}\n", 3, {"--decoration=skip": key})
+        for key, text in [
+            ("hull", "See below"),
+            ("Hull", "Other ports:"),
+            ("Hull", "More will follow."),
+        ]
+    },
     "keys above the header": ("IN\nID\nIE\n", 2, {"--header-line=2": "IE"}),
     "rows above the header": ("IN,India\nID,Indonesia\nIE,Ireland\n", 2, {"--header-line=2": "IE"}),
     "a list above a table": (
@@ -344,7 +353,7 @@ def test_a_line_that_may_not_be_data_is_for_the_user_to_settle(tool, prefix, nam
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/import-stores-words-as-keys.md")
-@pytest.mark.parametrize("data", ["id,a\nhull,x\nID,b\n", "id\nhull\nSee below\n"])
+@pytest.mark.parametrize("data", ["id,a\nUK,x\nID,b\n", "id\nHull\nSee below\n"])
 def test_another_header_or_free_text_among_keys_that_are_words_is_not_stored(tool, prefix, data):
     assert tool("import", "--key=id", "--prefix", prefix, data=data, check=False).returncode == 2
 

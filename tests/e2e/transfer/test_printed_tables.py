@@ -78,10 +78,36 @@ def test_other_layouts_keep_their_rows(load, text, expected):
     assert (done.returncode, rows) == (0, expected), done.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/printed-tables-still-misread.md")
-def test_a_cell_of_two_lines_is_kept_or_refused(load):
-    done, rows = load(mysql({"1": "Keep dry\nDo not stack"}))
-    assert done.returncode == 2 or rows == {"1": "Keep dry\nDo not stack"}
+@pytest.mark.parametrize(
+    "text",
+    [
+        mysql({"1": "Keep dry\nDo not stack"}),
+        " id | note\n----+------\n 1  | Keep+\n    | dry\n",
+        " id | note\n----+------\n 1  | 中é +\n    | dry\n",
+        " id | note\n----+------\n A1+| dry\n B2 |\n",
+        " id\n----\n A1+\n B2\n",
+    ],
+)
+def test_a_cell_of_two_lines_is_refused(load, text):
+    done, rows = load(text)
+    assert (done.returncode, rows) == (2, {})
+    assert "several lines" in done.stderr
+
+
+def test_the_second_line_of_a_cell_in_markdown_is_refused(load):
+    done, _ = load(markdown({"1": "Keep dry\nand cool\nDo not stack"}))
+    assert (done.returncode, "line 5: a cell" in done.stderr) == (2, True)
+
+
+def test_a_plus_that_is_not_in_the_margin_is_text(load):
+    done, rows = load(" id | note\n----+------\n A+ | éé++\n")
+    assert (done.returncode, rows) == (0, {"A+": "éé++"}), done.stderr
+
+
+def test_an_escaped_bar_in_the_header_is_refused(load):
+    done, rows = load("| id | in\\|note |\n|---|---|\n| 1 | x |\n")
+    assert (done.returncode, rows) == (2, {})
+    assert "line 1: a column's name holds a bar" in done.stderr
 
 
 def test_psql_prints_one_column_with_no_bars(load):
