@@ -74,7 +74,8 @@ Task<> Admission::KeepDated() {
       tasks_.Spawn(ReadDate());
       // A directory answers at once.
       if (date_answered_ == before) co_await date_read_.WaitUntil(Now() + patience);
-      patience = date_answered_ > before ? kDatePatience : std::min(2 * patience, 8 * kDatePatience);
+      patience =
+          date_answered_ > before ? kDatePatience : std::min(2 * patience, 8 * kDatePatience);
     }
   }
 }

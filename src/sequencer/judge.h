@@ -3,8 +3,8 @@
 #include <deque>
 #include <functional>
 #include <optional>
-#include <vector>
 #include <string_view>
+#include <vector>
 
 #include "layers/view.h"
 #include "proposal/proposal.h"

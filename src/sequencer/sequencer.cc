@@ -168,8 +168,9 @@ void Sequencer::OnLayersChanged() {
 Verdict Sequencer::DecideOther(const Proposal& proposal) {
   if (proposal.steady_deadline < clock_.Read().steady()) {
     return {.id = proposal.id,
-            .refusal = Error{ErrorCode::kOverloaded,
-                   "the command reached the leader too late; nothing was applied. Send it again"}};
+            .refusal = Error{
+                ErrorCode::kOverloaded,
+                "the command reached the leader too late; nothing was applied. Send it again"}};
   }
   const Result<Receipt> receipt = Administer(proposal.command);
   if (!receipt.ok()) return {.id = proposal.id, .refusal = receipt.error()};
@@ -257,10 +258,10 @@ Status Sequencer::WatchDeadline(const Command& command) {
     const Timestamp deadline = *not_after - lost;
     if (deadline <= now) {
       return MakeError(ErrorCode::kOverloaded,
-                                   "by the store's clock the leader's has lost up to {} ms, so the "
-                                   "write's NOTAFTER may have passed; nothing was applied. Send it "
-                                   "again later",
-                                   lost / 1ms);
+                       "by the store's clock the leader's has lost up to {} ms, so the "
+                       "write's NOTAFTER may have passed; nothing was applied. Send it "
+                       "again later",
+                       lost / 1ms);
     }
     // Before the write has its timestamp, since this thread may be held up at any point.
     if (!open_deadline_ || deadline < *open_deadline_) {

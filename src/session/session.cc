@@ -142,8 +142,7 @@ Task<Status> Session::StepDown(std::string successor, NotAfter not_after) {
   co_await writes_.Drain();
   const Leadership before = *gateway_.TakeView()->leadership;
   const HandOver handover{.successor = successor, .not_after = not_after};
-  CO_ASSIGN_OR_RETURN(const Receipt receipt,
-                      co_await AskSettledLeader(writes_, handover));
+  CO_ASSIGN_OR_RETURN(const Receipt receipt, co_await AskSettledLeader(writes_, handover));
   // The receipt has the epoch that is ending, or zero if the successor leads already.
   if (receipt.number == 0) co_return kOk;
   const auto succeeded = [&receipt](const View& view, Instant /*now*/ = {}) {

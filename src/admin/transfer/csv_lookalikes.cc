@@ -61,8 +61,7 @@ bool HasDigit(std::string_view text) { return std::ranges::any_of(text, absl::as
 bool HasCapital(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isupper); }
 
 bool IsNumber(std::string_view text) {
-  return HasDigit(text) &&
-         text.find_first_not_of("0123456789+-.,/: ") == std::string_view::npos;
+  return HasDigit(text) && text.find_first_not_of("0123456789+-.,/: ") == std::string_view::npos;
 }
 
 bool IsPageNumber(const std::string& text) {

@@ -83,8 +83,7 @@ Status CsvParser::ParseRow(std::string_view text, uint64_t line, FileRows& rows)
     ASSIGN_OR_RETURN(const std::vector<std::string> cells, printed_->Split(text, line));
     if (!cells.empty()) return TakeRecord(cells, line, /*barred=*/true, rows);
   }
-  if (!printed_ && keys_.empty() && !splitter_->open() &&
-      decoration_.choice == Choice::kSkip) {
+  if (!printed_ && keys_.empty() && !splitter_->open() && decoration_.choice == Choice::kSkip) {
     ASSIGN_OR_RETURN(printed_, PrintedTable::Of(header_, text));
   }
   ASSIGN_OR_RETURN(const bool whole, splitter_->Feed(text, line));
@@ -116,7 +115,8 @@ Result<bool> CsvParser::IsData(Cells record, uint64_t line, bool barred) {
   if (cells.empty()) return false;
   const Cells names = header_.names;
   const bool names_key = header_.key_index < cells.size() &&
-                         SameName(cells[header_.key_index], key_column_) && keys_.StandsOut(cells[header_.key_index]);
+                         SameName(cells[header_.key_index], key_column_) &&
+                         keys_.StandsOut(cells[header_.key_index]);
   if (headers_.choice != Choice::kKeep &&
       (names_key || LooksLikeHeader(cells, names, header_.key_index, key_column_))) {
     if (!std::ranges::equal(cells, names, SameName)) {
@@ -167,8 +167,7 @@ Result<bool> CsvParser::IsNotDecoration(Cells record, uint64_t line, bool barred
 bool CsvParser::IsRemark(Cells cells) const {
   if (keys_have_blanks_ || !LooksLikeRemark(cells)) return false;
   // With one column every key stands alone, so words must also differ from the keys so far.
-  return header_.names.size() > 1 ||
-         keys_.RulesOut(cells.front());
+  return header_.names.size() > 1 || keys_.RulesOut(cells.front());
 }
 
 Result<FileRow> CsvParser::MakeRow(Cells cells, uint64_t line) const {

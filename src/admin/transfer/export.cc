@@ -75,7 +75,8 @@ class RowWriter {
   void KeepEndOffBlock(size_t row_start) {
     constexpr uint64_t kBlockBytes = 512;
     const size_t mark_bytes = rows_ == 1 ? kFirstRowMark.size() : 0;
-    for (*file_end_ += text_.size() - row_start; (*file_end_ + mark_bytes) % kBlockBytes <= 1; ++*file_end_) {
+    for (*file_end_ += text_.size() - row_start; (*file_end_ + mark_bytes) % kBlockBytes <= 1;
+         ++*file_end_) {
       text_.insert(row_start + 1, " ");
     }
   }

@@ -134,8 +134,8 @@ void JsonLinesParser::NoteMark(std::string_view text) {
 Status JsonLinesParser::Finish(FileRows& /*rows*/) {
   if (parts_ || open_exports_ <= 0) return kOk;
   return BadLine(last_line_ + 1,
-               "the input ends here, without the last row of the export that it holds, so it may "
-               "have been cut short. If you meant to import only a part, give --partial");
+                 "the input ends here, without the last row of the export that it holds, so it may "
+                 "have been cut short. If you meant to import only a part, give --partial");
 }
 
 }  // namespace varve::transfer

@@ -9,8 +9,8 @@
 
 namespace varve::transfer {
 
-// An export of several rows has these before the last brace of its first row and of its last. So one
-// that was cut between two rows can be told from a whole one, and other readers see only rows.
+// An export of several rows has these before the last brace of its first row and of its last. So
+// one that was cut between two rows can be told from a whole one, and other readers see only rows.
 inline constexpr std::string_view kFirstRowMark = " ";
 inline constexpr std::string_view kLastRowMark = "  ";
 

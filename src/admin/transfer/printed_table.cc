@@ -16,7 +16,8 @@ bool HasWidth(std::string_view text, size_t columns) {
 
 }  // namespace
 
-Result<std::optional<PrintedTable>> PrintedTable::Of(const CsvHeader& header, std::string_view rule) {
+Result<std::optional<PrintedTable>> PrintedTable::Of(const CsvHeader& header,
+                                                     std::string_view rule) {
   if (header.delimiter != '|' && header.names.size() > 1) return std::optional<PrintedTable>();
   if (rule.find('-') == std::string_view::npos ||
       rule.find_first_not_of("-+|: \t") != std::string_view::npos) {

@@ -13,10 +13,12 @@ namespace varve::transfer {
 // quoting: a quote is text.
 class PrintedTable {
  public:
-  // Nothing unless the header, and the rule below it, are those of such a table. Fails if a name holds a bar.
+  // Nothing unless the header, and the rule below it, are those of such a table. Fails if a name
+  // holds a bar.
   static Result<std::optional<PrintedTable>> Of(const CsvHeader& header, std::string_view rule);
 
-  // The cells, trimmed. Empty if the line lacks some of a row's bars. Fails if it has more, or if a cell has several lines.
+  // The cells, trimmed. Empty if the line lacks some of a row's bars. Fails if it has more, or if a
+  // cell has several lines.
   Result<std::vector<std::string>> Split(std::string_view text, uint64_t line);
 
   // Markdown draws its rules and totals with a row's bars. A shell gives those only to data.

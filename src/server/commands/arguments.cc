@@ -133,7 +133,8 @@ Error Arguments::Unexpected() const {
 
 Result<Ending> ParseEnding(const Request& request, size_t least, size_t most) {
   Ending ending{request.size()};
-  if (Arguments last(request, ending.words - 2); ending.words >= least + 2 && last.Take("notafter")) {
+  if (Arguments last(request, ending.words - 2);
+      ending.words >= least + 2 && last.Take("notafter")) {
     ASSIGN_OR_RETURN(ending.not_after, last.Stamp());
     ending.words -= 2;
   }

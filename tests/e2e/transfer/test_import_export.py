@@ -322,7 +322,11 @@ IN_DOUBT = {
         {"--header-line=2": "1", "--headers=keep": "1,id"},
     ),
     "such a title with a number": ("id,456\nName,ID\nx,1\n", 2, {"--header-line=2": "1"}),
-    "a header with capitals that no key has": ("id,a\nhull,x\nID,b\n", 3, {"--headers=keep": "ID,hull"}),
+    "a header with capitals that no key has": (
+        "id,a\nhull,x\nID,b\n",
+        3,
+        {"--headers=keep": "ID,hull"},
+    ),
     **{
         f"{text} below {key}": (f"id\n{key}\n{text}\n", 3, {"--decoration=skip": key})
         for key, text in [

@@ -21,7 +21,7 @@ class WriteGateTest : public testing::Test {
     Submission submission{.proposal = {.session = session_, .command = std::move(command)},
                           .arrived = Now(),
                           .deadline = Now() + time,
- .client_wait = client_wait_,
+                          .client_wait = client_wait_,
                           .surplus = surplus};
     Answer answer = submission.answer.future();
     gate_.Add(std::move(submission), Now());

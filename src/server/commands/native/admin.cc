@@ -58,8 +58,7 @@ Task<Status> RunPin(Call call) {
     CO_ASSIGN_OR_RETURN(ts, co_await session.Resolve(when));
   }
   const AddPin pin{.ts = ts, .lifetime = lifetime, .id = id, .not_after = ending.not_after};
-  CO_ASSIGN_OR_RETURN(const Receipt receipt,
-                      co_await SubmitBy(deadline, session, pin));
+  CO_ASSIGN_OR_RETURN(const Receipt receipt, co_await SubmitBy(deadline, session, pin));
   call.reply.Array(2);
   call.reply.Integer(receipt.number);
   call.reply.Integer(ts == AddPin::kNow ? receipt.ts : ts);
@@ -70,7 +69,8 @@ Task<Status> RunRepin(Call call) {
   CO_ASSIGN_OR_RETURN(const int64_t id, ParseNumber(call.request[1]));
   CO_ASSIGN_OR_RETURN(const Duration lifetime, ParseLifetime(call.request[2]));
   CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 3, 3));
-  co_return co_await SubmitForOk(call, RenewPin{.id = id, .lifetime = lifetime, .not_after = ending.not_after});
+  co_return co_await SubmitForOk(
+      call, RenewPin{.id = id, .lifetime = lifetime, .not_after = ending.not_after});
 }
 
 Task<Status> RunUnpin(Call call) {
@@ -115,7 +115,8 @@ Task<Status> RunUpgrade(Call call) {
     co_return Invalid("a format is a number from 1 to 255, not {}", format);
   }
   CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 2, 2));
-  CO_RETURN_IF_ERROR(co_await call.client.session.Upgrade(static_cast<FormatNumber>(format), ending.not_after));
+  CO_RETURN_IF_ERROR(
+      co_await call.client.session.Upgrade(static_cast<FormatNumber>(format), ending.not_after));
   call.reply.Ok();
   co_return kOk;
 }
@@ -167,7 +168,8 @@ Task<Status> RunConfigGet(Call call) {
 Result<Configure> ParseChanges(const Request& request) {
   constexpr size_t kLongestWord = 64;
   ASSIGN_OR_RETURN(const Ending ending, ParseEnding(request, 4, SIZE_MAX));
-  if (ending.words < 4 || ending.words % 2 != 0 || ending.words > 2 + 2 * (kSettingSpecs.size() + 1)) {
+  if (ending.words < 4 || ending.words % 2 != 0 ||
+      ending.words > 2 + 2 * (kSettingSpecs.size() + 1)) {
     return WrongArity("config|set");
   }
   Configure configure{.not_after = ending.not_after};

@@ -270,14 +270,16 @@ bool HasLostWatch(const Client& client, const Watches& watches) {
 }
 
 bool RequiresMulti(const Client& client) {
-  return client.name.ends_with("require-multi") || client.name.ends_with("require-multi:require-watch");
+  return client.name.ends_with("require-multi") ||
+         client.name.ends_with("require-multi:require-watch");
 }
 
 Error LostPartOfTransaction(std::string_view command) {
   return MakeError(ErrorCode::kUnknown,
                    "this connection's name requires a {}, and it has none, so this copy of the "
                    "transaction was not applied. If the client has reconnected, an earlier copy "
-                   "may have been: read the keys before you try again", command);
+                   "may have been: read the keys before you try again",
+                   command);
 }
 
 // A watch that the horizon has passed counts as broken.
