@@ -21,6 +21,7 @@ Counter written_bytes("blob_written_bytes", "Bytes of blobs uploaded for values 
 constexpr size_t kUploadsInFlight = 4;
 constexpr size_t kMaxWaitingBytes = 8 * kMaxValueBytes;
 constexpr size_t kTurnBytes = 1 * kMiB;
+constexpr Duration kWeedingInterval = 50ms;
 // Under a backlog a value starts with little time left. So a blob should take at most this much
 // longer than the quickest that there has been, and at most this long in all.
 constexpr Duration kSendingTime = 400ms;
@@ -68,6 +69,21 @@ class Packer final : public BlobPacker {
     waiting_bytes_ += StoredValueSize(waiter.value.size());
     waiting_.push_back(std::move(waiter));
     if (uploaders_ < kUploadsInFlight) executor_.tasks().Spawn(UploadWhileValuesWait());
+    if (uploaders_ == kUploadsInFlight && !weeding_) executor_.tasks().Spawn(DropAbandoned());
+  }
+
+  // A value counts against its connection's buffers only while its write waits for it.
+  Task<> DropAbandoned() {
+    weeding_ = true;
+    while (!waiting_.empty()) {
+      co_await Sleep(kWeedingInterval);
+      std::erase_if(waiting_, [this](const Waiter& waiter) {
+        const bool abandoned = waiter.stored.abandoned();
+        if (abandoned) waiting_bytes_ -= StoredValueSize(waiter.value.size());
+        return abandoned;
+      });
+    }
+    weeding_ = false;
   }
 
   Task<> UploadWhileValuesWait() {
@@ -156,6 +172,7 @@ class Packer final : public BlobPacker {
   std::deque<Waiter> waiting_;
   size_t waiting_bytes_ = 0;
   size_t uploaders_ = 0;
+  bool weeding_ = false;
   Duration quickest_ = kLongestUpload;
   uint64_t timely_bytes_ = kFirstTimelyBytes;  // Of one upload, in upload_time().
   std::atomic<Instant> short_until_ = kLongAgo;

@@ -143,6 +143,21 @@ TEST_F(BlobTest, ValuesDoNotPileUpBehindAStalledStore) {
   EXPECT_TRUE(box_.Run(Add(value)).Is(ErrorCode::kOverloaded));
 }
 
+TEST_F(BlobTest, AStalledStoreKeepsNoValueThatNobodyWaitsFor) {
+  box_.objects().SetStalled(true);
+  for (int upload = 0; upload < 4; ++upload) {
+    std::ignore = Add(RandomValue(5000));
+    box_.RunFor(10ms);
+  }
+  const auto owner = std::make_shared<std::string>(5000, 'x');
+  std::ignore = Add(Bytes(owner, *owner));
+  auto awaited = Add(RandomValue(5000));
+  box_.RunFor(200ms);
+  EXPECT_EQ(owner.use_count(), 1);
+  box_.objects().SetStalled(false);
+  EXPECT_TRUE(box_.Run(std::move(awaited)).ok());
+}
+
 TEST_F(BlobTest, ValueWhoseTurnComesTooLateIsNotUploadedAndHoldsUpNoOther) {
   auto late = packer_->Add(RandomValue(50'000), kLongAgo);
   EXPECT_LT(Pack(RandomValue(5000)).blob_size, 6000);
