@@ -3,9 +3,11 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <string>
 #include <vector>
 
 #include "base/executor.h"
+#include "base/read_budget.h"
 #include "base/task.h"
 
 namespace varve::resp {
@@ -25,6 +27,11 @@ class ClientList {
 
   // Visits one thread after another. The visitor may outlive a caller that is cancelled.
   Task<> ForEach(Visitor visitor) const;
+  // What `describe` says of each client, in order of id. It is charged to `room` before it is
+  // gathered, at first for so many `expected` lines, and fails as the charge does.
+  using Describer = std::function<std::pair<int64_t, std::string>(const Client&)>;
+  Task<Result<std::string>> Gather(Describer describe, size_t expected,
+                                   ReadBudget::Reservation& room) const;
 
  private:
   using Tours = std::vector<std::pair<Executor*, std::weak_ptr<Tour>>>;
