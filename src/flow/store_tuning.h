@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <utility>
+
 #include "flow/hedge_timer.h"
 #include "flow/queue_gauge.h"
 
@@ -18,9 +21,40 @@ struct ChannelTuning {
 // How hard a node presses an S3 store. The S3 back end does not run in the simulator, so nothing
 // varies these, and only the defaults are tested.
 struct StoreTuning {
+  // The same, narrowed so that all requests, each with a second copy, and the idle connections that
+  // they leave fit in `descriptors` and kSpareDescriptors more.
+  StoreTuning FittedTo(size_t descriptors) const {
+    constexpr size_t kLeast = 8;
+    StoreTuning fit = *this;
+    fit.piece_threads = std::clamp<size_t>(descriptors / pieces.concurrency, 1, piece_threads);
+    // With how many channels each class has.
+    const std::initializer_list<std::pair<ChannelTuning*, size_t>> classes = {
+        {&fit.log, 2},          {&fit.client, 1},  {&fit.pieces, fit.piece_threads},
+        {&fit.large_pieces, 1}, {&fit.uploads, 1}, {&fit.bulk_uploads, 1},
+        {&fit.bulk, 1}};
+    const auto extra = [](const ChannelTuning* of) {
+      return of->concurrency - std::min(of->concurrency, +kLeast);
+    };
+    size_t requests = 0;
+    size_t extras = 0;
+    for (const auto& [bounds, channels] : classes) {
+      requests += channels * bounds->concurrency;
+      extras += channels * extra(bounds);
+    }
+    const size_t room = (descriptors + kSpareDescriptors) / 2;
+    if (requests <= room || extras == 0) return fit;
+    const size_t kept = extras - std::min(extras, requests - room);
+    for (const auto& [bounds, channels] : classes) {
+      bounds->concurrency -= extra(bounds) - extra(bounds) * kept / extras;
+    }
+    return fit;
+  }
+  // A node keeps this many from its clients for the store's requests, whatever its limit.
+  static constexpr size_t kSpareDescriptors = 96;
+
   // ---- The classes of requests.
-  // The log's.
-  ChannelTuning log{.concurrency = 32, .attempts = 4};
+  // The log's, and apart from those its looks, of which fresh reads take up to 50 (ProofTuning).
+  ChannelTuning log{.concurrency = 82, .attempts = 4};
   // Lists, and gets of whole objects, that a client waits for.
   ChannelTuning client{.concurrency = 128, .attempts = 5};
   // Gets of a small part of an object, that a client waits for. This is for each of their threads.
@@ -55,9 +89,9 @@ struct StoreTuning {
   double throttled_share = 0.05;
   // How long after a refusal the store still counts as throttling.
   Duration throttle_memory = 1s;
-  // Once the oldest get of a small part has waited this long, the newest goes first. Reads keep the
-  // line shorter than that (see StoreLine), but the lookups of writes and of peers do not.
-  Duration jammed_after = 750ms;
+  // Once the oldest get of a small part has waited this long, the newest goes first. That gives up
+  // on the old ones, so it is only for a line that could not be served in order and in time.
+  Duration jammed_after = 2500ms;
   // One that has waited this long outlasted every reader's deadline, and has its turn back.
   Duration outlasts_readers = 4s;
 

@@ -19,26 +19,35 @@ void RowCollector::Add(const RowView& row) {
 }
 
 void RowCollector::Add(const RowView& row, const BlobPointer& large) {
-  Begin(row, large.value_size, 0);
+  const size_t head_bytes = Begin(row, large.value_size, 0);
   EndPiece();
   pointers_.push_back(large);
-  places_.push_back({page_.rows.size() - 1, page_.pieces.size()});
+  places_.push_back({page_.rows.size() - 1, page_.pieces.size(), head_bytes});
   page_.pieces.emplace_back();
   End(row);
 }
 
 Task<Status> RowCollector::Finish(const Storage& storage, ValueStream& values,
-                                  std::span<const BlobPointer> upcoming) {
+                                  std::span<const BlobPointer> upcoming, Instant ask_until) {
   EndPiece();
-  CO_ASSIGN_OR_RETURN(std::vector<Bytes> large, co_await values.Read(storage, pointers_, upcoming));
+  CO_ASSIGN_OR_RETURN(std::vector<Bytes> large,
+                      co_await values.Read(storage, pointers_, upcoming, ask_until));
   for (size_t i = 0; i < large.size(); ++i) {
     page_.rows[places_[i].row].value = large[i].view();
     page_.pieces[places_[i].piece] = std::move(large[i]);
   }
+  if (large.size() == places_.size()) co_return kOk;
+
+  const Place& lacked = places_[large.size()];
+  page_.rows.resize(lacked.row);
+  page_.next = page_.rows.back().key;
+  page_.pieces.resize(lacked.piece);
+  Bytes& last = page_.pieces.back();
+  last = last.Slice(0, last.size() - lacked.head_bytes);
   co_return kOk;
 }
 
-void RowCollector::Begin(const RowView& row, size_t value_size, size_t copied_value_size) {
+size_t RowCollector::Begin(const RowView& row, size_t value_size, size_t copied_value_size) {
   const size_t most = RowFormat::kMostBytes + row.key.size() + copied_value_size;
   if (most > static_cast<size_t>(end_ - next_)) {
     EndPiece();
@@ -49,10 +58,12 @@ void RowCollector::Begin(const RowView& row, size_t value_size, size_t copied_va
     end_ = next_ + size;
     chunks_bytes_ += size;
   }
+  const char* const head = next_;
   if (format_ != nullptr) next_ = format_->before_key(next_, row.key.size());
   page_.rows.push_back({.key = Copy(row.key), .version = row.ts});
   if (format_ != nullptr) next_ = format_->before_value(next_, value_size);
   bytes_ += row.key.size() + value_size;
+  return next_ - head;
 }
 
 void RowCollector::End(const RowView& row) {

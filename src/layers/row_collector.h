@@ -27,18 +27,20 @@ class RowCollector {
   uint64_t bytes() const { return bytes_; }
   bool has_large_values() const { return !pointers_.empty(); }
 
-  // Fetches the large values side by side, and begins on those that are `upcoming`.
+  // Fetches the large values side by side, and begins on those that are `upcoming`. If the store is
+  // too slow for all to be asked for by `ask_until`, the page ends before the first that it lacks.
   Task<Status> Finish(const Storage& storage, ValueStream& values,
-                      std::span<const BlobPointer> upcoming);
+                      std::span<const BlobPointer> upcoming, Instant ask_until);
 
  private:
   struct Place {
     size_t row;
     size_t piece;
+    size_t head_bytes;  // What the row has at the end of the piece before.
   };
 
-  // Writes all that comes before the value, and leaves room for the rest.
-  void Begin(const RowView& row, size_t value_size, size_t copied_value_size);
+  // Writes all that comes before the value, and leaves room for the rest. Gives its size.
+  size_t Begin(const RowView& row, size_t value_size, size_t copied_value_size);
   void End(const RowView& row);
   std::string_view Copy(std::string_view bytes);
   void EndPiece();

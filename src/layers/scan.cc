@@ -120,16 +120,17 @@ std::vector<BlobPointer> UpcomingValues(RowCursor& cursor, const Course& course,
 }
 
 // Gives `take` each row that the cursor shows to be present, until the range ends, or until the
-// page is full and its `next` is set.
+// page is full and its `next` is set. It asks `may_fetch` before each read.
 Task<Status> Walk(RowCursor& cursor, const Course& course, const RangeQuery& query,
                   const StorageTuning& tuning, GapWalk& gaps, const RowCollector& rows, Page& page,
-                  auto take) {
+                  auto take, auto may_fetch) {
   std::string last_key;
   const Instant began = Now();
   bool slow = false;
   TurnMeter turn;
   for (size_t steps = 0;; ++steps) {
     if (cursor.waiting()) {
+      CO_RETURN_IF_ERROR(may_fetch());
       CO_RETURN_IF_ERROR(co_await cursor.Load());
       slow = Now() - began > kLongestPage;
     }
@@ -190,6 +191,7 @@ Status Snapshot::ChargeForPage(size_t bytes, size_t rows, std::unique_ptr<ReadAh
 Status Snapshot::Collect(const RowView& row, const RangeQuery& query, RowCollector& rows) const {
   if (row.kind == RowKind::kPointer && !query.keys_only) {
     ASSIGN_OR_RETURN(const BlobPointer large, DecodeBlobPointer(row.payload));
+    RETURN_IF_ERROR(MayFetch(large));
     RETURN_IF_ERROR(
         ChargeFor(row.key.size() + large.value_size, ReadBudget::kCopies, ReadBudget::kRowBytes));
     rows.Add(row, large);
@@ -205,6 +207,7 @@ Status Snapshot::Collect(const RowView& row, const RangeQuery& query, RowCollect
 
 Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   const Storage& storage = view_->checkpoint->storage();
+  const Instant began = Now();
   const Course course(query);
   const size_t expected_rows = std::min(query.limit, kMostExpectedRows);
   std::unique_ptr<ReadAhead> ahead = ReadAhead::After(storage, course.start().key, query.reverse);
@@ -228,7 +231,8 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
     gaps.EndBefore(row.key);
     return Collect(row, query, rows);
   };
-  const Status room = co_await Walk(*cursor, course, query, storage.tuning, gaps, rows, page, take);
+  const Status room = co_await Walk(*cursor, course, query, storage.tuning, gaps, rows, page, take,
+                                    [this] { return MayFetch(); });
   if (!room.ok()) {
     // To start again would throw away the rows, and all that was read ahead.
     const bool worth_keeping =
@@ -239,9 +243,13 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   if (reservation_ != nullptr) {
     ahead->NotePage(page.rows.size(), std::min(reservation_->used(), reservation_->held()));
   }
-  const std::vector<BlobPointer> upcoming = UpcomingValues(
-      *cursor, course, ts_, rows.has_large_values() ? ahead->values().lead_bytes() : 0);
-  CO_RETURN_IF_ERROR(co_await rows.Finish(storage, ahead->values(), upcoming));
+  const bool reads_ahead = rows.has_large_values() && refusal_ == nullptr;
+  const std::vector<BlobPointer> upcoming =
+      UpcomingValues(*cursor, course, ts_, reads_ahead ? ahead->values().lead_bytes() : 0);
+  const size_t walked = page.rows.size();
+  CO_RETURN_IF_ERROR(
+      co_await rows.Finish(storage, ahead->values(), upcoming, began + kLongestPage));
+  if (page.rows.size() < walked) ahead->DropBytes();  // They lie beyond the next page's start.
   if (page.next) ReadAhead::HandOn(storage, *page.next, std::move(ahead));
   co_return page;
 }
@@ -258,7 +266,10 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
   std::vector<size_t> pointer_entries;
   const uint64_t earlier_bytes = transfer_bytes_;
   for (TurnMeter turn; history.size() < limit; cursor->Next()) {
-    if (cursor->waiting()) CO_RETURN_IF_ERROR(co_await cursor->Load());
+    if (cursor->waiting()) {
+      CO_RETURN_IF_ERROR(MayFetch());
+      CO_RETURN_IF_ERROR(co_await cursor->Load());
+    }
     if (cursor->done() || cursor->row().key != key) break;
     const RowView& row = cursor->row();
     const bool is_last = row.ts <= view_->horizon();
@@ -268,6 +279,7 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
     HistoryEntry& entry = history.emplace_back(row.ts);
     if (row.kind == RowKind::kPointer) {
       CO_ASSIGN_OR_RETURN(pointers.emplace_back(), DecodeBlobPointer(row.payload));
+      CO_RETURN_IF_ERROR(MayFetch(pointers.back()));
       pointer_entries.push_back(history.size() - 1);
       transfer_bytes_ += pointers.back().value_size;
     } else if (!is_delete) {

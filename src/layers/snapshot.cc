@@ -32,6 +32,12 @@ Status Snapshot::ChargeFor(uint64_t bytes, size_t copies, size_t overhead) const
   return Charge(copies * bytes + overhead);
 }
 
+Status Snapshot::MayFetch() const { return refusal_ == nullptr ? kOk : Status(refusal_()); }
+
+Status Snapshot::MayFetch(const BlobPointer& value) const {
+  return refusal_ != nullptr && IsInMemory(view_->checkpoint->storage(), value) ? kOk : MayFetch();
+}
+
 Result<Snapshot> Snapshot::At(ViewPtr view, Timestamp ts) {
   RETURN_IF_ERROR(CheckRetained(ts, *view->state));
   if (ts > view->applied_ts()) {
@@ -63,7 +69,10 @@ Entry Snapshot::TakeEntry(Search& search, const ValueRange& part) const {
 }
 
 Task<Result<Entry>> Snapshot::Get(Search search, ValueRange part) const {
-  if (!search.over()) co_await search.Finish();
+  if (!search.over()) {
+    CO_RETURN_IF_ERROR(MayFetch());
+    co_await search.Finish();
+  }
   if (IsAtHand(search)) co_return TakeEntry(search, part);
 
   CO_ASSIGN_OR_RETURN(const std::optional<Version> row, std::move(search.outcome()));
@@ -71,6 +80,7 @@ Task<Result<Entry>> Snapshot::Get(Search search, ValueRange part) const {
   CO_ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(large.payload.view()));
   Entry entry{.version = large.ts, .value_size = pointer.value_size};
   if (const ValueRange taken = part.Of(pointer.value_size); taken.size > 0) {
+    CO_RETURN_IF_ERROR(MayFetch(pointer));
     // A whole value that is checked in one turn is held twice only for that turn, and its reply
     // shares it.
     const bool held_once =

@@ -35,6 +35,9 @@ class Snapshot {
   }
   // From now on, reads are charged before they allocate, and fail as the charge does.
   void ChargeTo(ReadBudget::Reservation& reservation) { reservation_ = &reservation; }
+  // From now on, Get, Range and History fail with `refusal` where they need more than memory.
+  using Refusal = Error (*)();
+  void KeepToMemory(Refusal refusal) { refusal_ = refusal; }
   // Charges for `overhead`, and for the values found since the last call. Get and TakeEntry
   // leave small values to their caller, which makes this call once it has a few.
   Status Charge(size_t overhead = 0) const;
@@ -66,6 +69,9 @@ class Snapshot {
  private:
   Snapshot(ViewPtr view, Timestamp ts) : view_(std::move(view)), ts_(ts) {}
 
+  // Call one before each read of a block that memory lacks, and of any large value.
+  Status MayFetch() const;
+  Status MayFetch(const BlobPointer& value) const;
   // Counts `bytes` of keys and values as found, and charges for so many copies of them.
   Status ChargeFor(uint64_t bytes, size_t copies, size_t overhead = 0) const;
   Status ChargeForPage(size_t bytes, size_t rows, std::unique_ptr<ReadAhead>& ahead) const;
@@ -77,6 +83,7 @@ class Snapshot {
   mutable uint64_t transfer_bytes_ = 0;
   mutable uint64_t charged_bytes_ = 0;  // Of those.
   ReadBudget::Reservation* reservation_ = nullptr;
+  Refusal refusal_ = nullptr;
 };
 
 }  // namespace varve

@@ -20,8 +20,10 @@ Status CheckSize(const Snapshot& snapshot) {
                    kMaxReadBytes);
 }
 
-Task<Status> GetInto(Entry& entry, const Snapshot& snapshot, Search search, ValueRange part) {
+Task<Status> GetInto(Entry& entry, const Snapshot& snapshot, Search search, ValueRange part,
+                     uint64_t& fetched_bytes) {
   CO_ASSIGN_OR_RETURN(entry, co_await snapshot.Get(std::move(search), part));
+  fetched_bytes += entry.value.size();
   co_return kOk;
 }
 
@@ -48,6 +50,7 @@ void Read::Open(Snapshot snapshot, ReadBudget::Reservation& room) {
   stage_ = Stage::kRunning;
   found.ts = snapshot.ts();
   room_ = &room;
+  fetched_bytes_ = 0;
   snapshot_.emplace(std::move(snapshot)).ChargeTo(room);
   if (std::holds_alternative<OfKeys>(query)) BeginSearches(0);
 }
@@ -100,10 +103,10 @@ std::optional<Status> Read::TakeFromMemory() {
 }
 
 Task<Status> Read::Fetch(Refusal refusal, Executor& scans) {
+  snapshot_->KeepToMemory(refusal);  // NOLINT(*-unchecked-optional-access)
   if (const auto* of_keys = std::get_if<OfKeys>(&query)) {
-    co_return co_await FetchKeys(of_keys->part, refusal);
+    co_return co_await FetchKeys(of_keys->part);
   }
-  if (refusal != nullptr) co_return refusal();
   const auto* range = std::get_if<RangeQuery>(&query);
   if (range != nullptr && !own_room_ && PageJob::Suits(*range)) {
     page_job_ = std::make_unique<PageJob>(snapshot(), *range, room_->budget());
@@ -118,7 +121,7 @@ Task<Status> Read::Fetch(Refusal refusal, Executor& scans) {
 }
 
 // Each search goes on from where it stopped, so no key is searched twice.
-Task<Status> Read::FetchKeys(ValueRange part, Refusal refusal) {
+Task<Status> Read::FetchKeys(ValueRange part) {
   CO_RETURN_IF_ERROR(ChargeForKeys());
   found.entries.resize(keys.size());
   size_t most_gets = 0;
@@ -139,12 +142,11 @@ Task<Status> Read::FetchKeys(ValueRange part, Refusal refusal) {
     if (Snapshot::IsAtHand(search)) {
       entry = snapshot().TakeEntry(search, part);
     } else {
-      if (refusal != nullptr) co_return refusal();
       if (gets.size() == most_gets) {
         ++most_gets;
         CO_RETURN_IF_ERROR(room_->Charge(ReadBudget::kLookupBytes));
       }
-      Task<Status> get = GetInto(entry, snapshot(), std::move(search), part);
+      Task<Status> get = GetInto(entry, snapshot(), std::move(search), part, fetched_bytes_);
       // The last key needs no task beside this one.
       if (next == keys.size() && gets.empty()) {
         CO_RETURN_IF_ERROR(co_await get);

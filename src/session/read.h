@@ -73,9 +73,9 @@ class Read : public boost::intrusive::list_base_hook<> {
   std::optional<Status> TakeFromMemory();
   // The rest of a try that TakeFromMemory did not end. With a `refusal`, it fails with that where
   // it would need the store. Pages of long scans are read on `scans`.
-  using Refusal = Error (*)();
+  using Refusal = Snapshot::Refusal;
   Task<Status> Fetch(Refusal refusal, Executor& scans);
-  Task<Status> FetchKeys(ValueRange part, Refusal refusal);
+  Task<Status> FetchKeys(ValueRange part);
   void BeginSearches(size_t first_key);
   // Call it for each key in order. The search has gone as far as memory allows.
   Search& SearchFor(size_t key);
@@ -94,8 +94,11 @@ class Read : public boost::intrusive::list_base_hook<> {
   Stage stage_ = Stage::kUnopened;
   uint64_t number_ = 0;
   uint64_t writes_before_ = 0;
+  uint64_t fetched_bytes_ = 0;  // Of the values of keys that this try has waited for, and got.
   ReadRequest request_;
-  bool shed_ = false;  // This try may not wait for the store.
+  bool lone_ = false;    // Its client sends one read at a time.
+  bool spared_ = false;  // It is not to be shed, even if its client keeps sending.
+  bool shed_ = false;    // This try may not wait for the store.
   // A later write of its connection has been submitted, which it must not see. So it reads at
   // `kept_ts_`, or where `place_` says.
   bool overtaken_ = false;

@@ -15,6 +15,9 @@ namespace {
 
 // One connection gives way to the others after opening this many reads.
 constexpr size_t kOpenedPerTurn = 64;
+// A page that has waited this long for memory is cut short, so that the line behind it soon ends.
+constexpr Duration kLongWaitForRoom = 2s;
+constexpr size_t kRowsAfterLongWait = 256;
 
 Counter shed_reads("shed_reads", "Reads that were refused early, since the store was overloaded");
 
@@ -90,6 +93,9 @@ void ReadPipeline::Add(Read& read, Instant arrived) {
   if (NeedsProof(read)) newest_arrival_ = arrived;
   reads_.push_back(read);
   depth_.OnRequest(arrived, first().request_.arrived, size());
+  // A deep pipeline is empty for a moment if all of its replies leave together.
+  read.lone_ = !std::exchange(overlapped_, size() > 1) && size() == 1;
+  read.spared_ = IsLargePage(read);
   // In an overload, such a client's reads pile up in its socket, and then look like a bulk load.
   if (keeps_sending_ && size() == 1) keeps_sending_ = store_.client_line().IsOverload();
   keeps_sending_ |= depth_.IsSurplus(size());
@@ -224,7 +230,7 @@ void ReadPipeline::OnTurn(SearchGroup& group, const ViewPtr& view, Instant now) 
 bool ReadPipeline::Admit(Read& read) {
   const StoreLine line = store_.client_line();
   const bool may_start = open_ < width_ && !line.IsTooLongFor(open_);
-  const bool may_shed = (keeps_sending_ || size() == 1) && !IsLargePage(read);
+  const bool may_shed = (keeps_sending_ || (read.lone_ && size() == 1)) && !read.spared_;
   read.shed_ = !may_start && may_shed && line.IsOverload();
   return may_start || read.shed_ || open_ == 0;
 }
@@ -378,10 +384,8 @@ Task<> ReadPipeline::Fetch(Read& read) {
 void ReadPipeline::EndTry(Read& read, Status status) {
   read.charged = read.room_->used();
   bool again = false;
-  if (status.Is(ErrorCode::kOverloaded) && read.own_room_ && keeps_sending_ &&
-      store_.client_line().IsOverload()) {
-    status = Shed();  // The reads that wait for the store hold the memory.
-  } else if (status.Is(ErrorCode::kOverloaded)) {
+  if (status.Is(ErrorCode::kOverloaded)) {
+    read.spared_ |= read.shed_ && read.own_room_;  // Or it would be let in again at once.
     again = read.own_room_ || (room_.MustWait(status) && !callers_bytes_);
     read.tripped_.reset();
   } else if (status.Is(ErrorCode::kNotFound) || status.Is(ErrorCode::kCorrupt)) {
@@ -438,7 +442,12 @@ Task<> ReadPipeline::AwaitRoom(Read& read) {
   turn_.reset();
   unplaced_since_.reset();
   read.OnWaitForRoom(false);
+  const Instant began = Now();
   read.status = co_await room_.Wait();
+  if (auto* range = std::get_if<RangeQuery>(&read.query);
+      range != nullptr && Elapsed(began, Now()) > kLongWaitForRoom) {
+    range->limit = std::min(range->limit, kRowsAfterLongWait);
+  }
   read.OnWaitForRoom(read.status.ok());
   awaiting_room_ = false;
   gateway_.Visit(*this);
@@ -464,7 +473,8 @@ void ReadPipeline::CheckTime(Instant now) {
   if (turn.opened) deadline = std::min(*turn.opened + turn.to_fetch, turn.began + kRequestTimeout);
   if (running) {
     const uint64_t bytes = read.transfer_bytes() + read.keys.size() * ReadBudget::kRowBytes;
-    deadline = std::max(deadline, turn.began + TransferTime(bytes));
+    deadline =
+        std::max(deadline + TransferTime(read.fetched_bytes_), turn.began + TransferTime(bytes));
   }
   if (now < deadline) return;
   // The node was paused while it waited for the log to date the read, or it would have answered.

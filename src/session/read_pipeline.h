@@ -145,6 +145,7 @@ class ReadPipeline final : public Gateway::Customer {
   Read* to_try_again_ = nullptr;  // The earliest such.
 
   bool keeps_sending_ = false;  // Its client has gone deeper than it chose, while it waited.
+  bool overlapped_ = false;     // The last read to be added found another.
   bool progressed_ = false;
   bool write_waits_ = false;  // For a running read.
   bool awaiting_view_ = false;

@@ -1,6 +1,7 @@
 #include "base/async.h"
 #include "table/blob.h"
 #include "table/blob_format.h"
+#include "table/blob_ranges.h"
 
 namespace varve {
 namespace {
@@ -28,6 +29,10 @@ Task<Result<Bytes>> ReadPastMemory(const Storage& storage, Piece piece) {
 }
 
 }  // namespace
+
+bool IsInMemory(const Storage& storage, const BlobPointer& pointer) {
+  return storage.cache->Find(PieceOf(pointer)).has_value();
+}
 
 Task<Result<Bytes>> OpenBlobChunks(ClusterId cluster, Piece piece, Bytes stored) {
   std::string chunks;

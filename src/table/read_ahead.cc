@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/hooks.h"
-#include "base/limits.h"
 #include "table/block.h"
 
 namespace varve {
@@ -48,7 +47,7 @@ void ReadAhead::HandOn(const Storage& storage, std::string_view key,
 }
 
 void ReadAhead::PutBack(const Storage& storage, std::unique_ptr<ReadAhead> scan) {
-  storage.read_ahead->Park(std::move(scan), Now() + kTransferTimeout);
+  storage.read_ahead->Park(std::move(scan), Now() + kPatience);
 }
 
 void ReadAhead::DropBytes() {

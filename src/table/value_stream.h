@@ -2,6 +2,7 @@
 
 #include <list>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -24,10 +25,16 @@ class ValueStream {
 
   // The values of `wanted`, checked and in order. Meanwhile it begins on `upcoming`, which the next
   // calls are likely to want.
+  //
+  // With `ask_until`, it keeps the store's line short, and may give only the first few values, but
+  // at least one: after that time it asks for no more, and soon stops waiting.
   Task<Result<std::vector<Bytes>>> Read(const Storage& storage, std::span<const BlobPointer> wanted,
-                                        std::span<const BlobPointer> upcoming);
+                                        std::span<const BlobPointer> upcoming,
+                                        std::optional<Instant> ask_until = {});
 
  private:
+  class Queue;
+
   struct Early {
     bool under_way() const { return read && !read->ready(); }
 

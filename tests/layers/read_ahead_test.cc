@@ -313,6 +313,43 @@ TEST_P(ReadAheadTest, MoreScansThanHaveRoomFetchNoMoreForEachRow) {
   EXPECT_LT(store_.bytes, scans.size() * test_.objects().TotalBytes() * 3 / 2);
 }
 
+TEST_P(ReadAheadTest, ScanThatIsGivenUpWhileItWaitsForMemorySoonGivesWay) {
+  ReadAheadPool pool(8 * (1 * kMiB));
+  test_.storage().read_ahead = &pool;
+  const ViewPtr view = test_.MakeView({Rows(6'000, 1'000)});
+  Scan scan;
+  TakePages(view, scan, 5);
+  const MemoryBudget buffers(4 * kMiB);
+  ReadBudget budget(buffers);
+  ReadBudget::Reservation other(budget);
+  ASSERT_TRUE(other.Charge(250 * kKiB).ok());
+  ReadBudget::Reservation room(budget);
+  Snapshot snapshot = *Snapshot::At(view, kTs);
+  snapshot.ChargeTo(room);
+  scan.query.limit = 3'000;
+  ASSERT_TRUE(test_.box().Run(snapshot.Range(scan.query)).Is(ErrorCode::kOverloaded));
+  EXPECT_EQ(pool.Take(1 * kMiB), nullptr);
+  test_.box().RunFor(3s);
+  EXPECT_NE(pool.Take(1 * kMiB), nullptr);
+}
+
+TEST_P(ReadAheadTest, PageThatEndsForASlowStoreSendsOnlyItsWholeRows) {
+  static constexpr RowFormat kFormat{[](char* out, size_t) { return &(*out = '<') + 1; },
+                                     [](char* out, size_t) { return &(*out = '=') + 1; },
+                                     [](char* out, Timestamp) { return &(*out = '>') + 1; }};
+  test_.storage().tuning.page_bytes = 8 * kMiB;
+  const ViewPtr view = ViewOfOneBlob(Rows(1'000, 5'000));
+  test_.objects().conditions().least_latency = test_.objects().conditions().most_latency = 200ms;
+  const Page page = *test_.Range(view, kTs, {.reverse = GetParam(), .format = &kFormat});
+  ASSERT_THAT(page.rows.size(), testing::AllOf(testing::Ge(128), testing::Lt(1'000)));
+  EXPECT_EQ(page.next, page.rows.back().key);
+  std::string expected;
+  for (const PageRow& row : page.rows) expected += fmt::format("<{}={}>", row.key, row.value);
+  std::string sent;
+  for (const Bytes& piece : page.pieces) sent += piece.view();
+  EXPECT_TRUE(sent == expected);
+}
+
 TEST_P(ReadAheadTest, PageThatOutgrowsItsRoomEndsEarlyAndTheScanLosesNothing) {
   TestRows rows = Rows(3'000, 300);
   TestRows deletes;

@@ -1,5 +1,6 @@
 """Many clients at once, each of which asks for little."""
 
+import random
 import re
 import threading
 import time
@@ -10,7 +11,6 @@ import pytest
 from rig.resp import Failure, frame, frames
 
 
-@pytest.mark.xfail(reason="the newest get goes first, so the oldest starve")
 def test_pipelines_of_a_steady_depth_are_only_slowed(proxy, proxied_store, start_cluster, connect):
     """320 reads are under way, and the store serves 160 a second."""
     clients, depth, each = 160, 2, 12
@@ -48,7 +48,25 @@ def test_pipelines_of_a_steady_depth_are_only_slowed(proxy, proxied_store, start
         assert [end for end in pool.map(read, range(clients)) if end is not None] == []
 
 
-@pytest.mark.xfail(reason="a list is charged to no budget while it is gathered")
+def test_a_page_that_has_waited_long_for_memory_is_cut_short(start_cluster, connect):
+    """One page has room at a time, and each holds it for a few requests to a distant store."""
+    cluster = start_cluster(nodes=1, cache_disk=0)
+    rows = {b"k%04d" % n: random.Random(n).randbytes(2000) for n in range(1000)}
+    cluster.nodes[0].client().mset(rows)
+    cluster.checkpoint()
+    ts = cluster.nodes[0].call("NOW")
+    node = cluster.add_node(client_buffers="16MiB", store_delay="100ms")
+    wires = [connect(node) for _ in range(30)]
+    for wire in wires:
+        wire.send(frame("RANGE", ts, "PREFIX", "k"))
+    with ThreadPoolExecutor(len(wires)) as pool:
+        pages = [page for _, _, page in pool.map(lambda wire: wire.read(), wires)]
+    for page in pages:
+        assert [tuple(row[:2]) for row in page] == list(rows.items())[: len(page)]
+    assert 0 < min(map(len, pages)) <= 256
+
+
+@pytest.mark.xfail(strict=False, reason="a list is charged to no budget while it is gathered")
 def test_lists_of_clients_keep_within_the_buffers(start_cluster, connect):
     buffers_mib = 16
     [node] = start_cluster(nodes=1, cache_disk=0, client_buffers=f"{buffers_mib}MiB").nodes
