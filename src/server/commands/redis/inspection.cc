@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 #include <set>
 
 #include "server/commands/arguments.h"
@@ -155,13 +154,14 @@ std::string Describe(const Client& client) {
 
 Task<Status> ListClients(Call call) {
   CO_ASSIGN_OR_RETURN(const ClientFilter filter, ParseList(call.request));
-  const auto lines = std::make_shared<std::map<int64_t, std::string>>();
-  co_await call.client.service.clients.ForEach([filter, lines](const Client& client) {
-    if (filter.Matches(client)) lines->emplace(client.id, Describe(client));
-    return false;
-  });
-  std::string text;
-  for (const auto& [id, line] : *lines) text += line;
+  const Service& service = call.client.service;
+  const auto describe = [filter](const Client& client) {
+    return std::pair(client.id, filter.Matches(client) ? Describe(client) : "");
+  };
+  const size_t expected = filter.ids.empty() ? service.connections.load() : 1;
+  CO_ASSIGN_OR_RETURN(
+      const std::string text,
+      co_await service.clients.Gather(describe, expected, call.client.session.reservation()));
   call.reply.Text(text);
   co_return kOk;
 }
