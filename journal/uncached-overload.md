@@ -62,6 +62,9 @@ The answers include a few percent of hits in memory. Waits in the overload still
 does not serve its queue in order, which may be why. With 3,000 shallow connections, some reads still time out under newest-first.
 A connection that sends over 10,000 reads a second looks like a bulk load, and is only slowed.
 
+Newest-first later proved to [fail steady pipelines](bugs/steady-pipelines-time-out.md), and now begins at 2.5 s. In two runs of the overload on a busy machine, the longest waits
+were then 2.0 and 2.0 s, and no second fell under 70% of the store's rate. Before, they were 3.4 and 1.9 s, and one second fell to 38%. So it was probably the cause of the long waits too.
+
 ## One get for a document
 
 Nothing was changed for this. A document takes a second get only when its pointer's block is in no cache. With memory too small for the pointers,

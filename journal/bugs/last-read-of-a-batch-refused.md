@@ -1,8 +1,8 @@
 # The last read of a fixed batch is refused in an overload
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: the first lone read after a batch is not refused either
 
 **Found by** a model-made test of the storage layers.
 
@@ -10,6 +10,6 @@ Cost: none yet
 
 **Cause.** `ReadPipeline::Admit` takes a read for a lone one if no other is left in the pipeline, as is so at the end of every batch.
 
-No fix has been tried.
+**Fix.** A read is a lone one only if it found the pipeline empty when it came, and so did the read before it.
 
-**Test.** `BusyStoreReads.OpenBugRefuseTheLastOfAFixedBatch`.
+**Tests.** `BusyStoreReads.RefuseNothingOfAFixedBatch`.

@@ -11,3 +11,6 @@ store 30 ms away, and 2.6 s at 100 ms.
 fetches 64 keys at a time, so this one needs about a minute. A node promises to answer within 4 s and the time for the transfer, and
 `UNAVAILABLE` is that answer. Letting it run on would break that promise, and clients would time out and send it again.
 The limits in `docs/commands.md` now say how many uncached keys fit in one read.
+
+One part was a bug. A read had the longer of its 3.5 s and its time for the transfer, where the promise adds them. It now gains 0.5 s for each MiB that has come, so a store
+that sends nothing is given up as soon as before. `BusyStoreReads.GiveAReadOfManyKeysTheTimeForTheValuesThatHaveCome` shows it.

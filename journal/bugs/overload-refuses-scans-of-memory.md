@@ -1,8 +1,8 @@
 # An overloaded store costs scans that need only memory
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: none
 
 **Found by** a model-made test of the storage layers.
 
@@ -10,6 +10,7 @@ Cost: none yet
 
 **Cause.** A range or a history that is marked for shedding is refused at once. A read of keys is refused only after it has missed memory.
 
-No fix has been tried.
+**Fix.** Only `Snapshot` refuses now, at the point where it would fetch. The same mistake refused a large value that was in the memory cache, its `EXISTS` and `STRLEN`, and reads behind
+one that had timed out. A second way to shed, for a read that found no memory to run ahead in, took no notice of what the read needed, and is gone.
 
-**Test.** `BusyStoreReads.OpenBugRefuseAScanThatNeedsOnlyMemory`.
+**Tests.** `BusyStoreReads.RefuseNothingThatNeedsOnlyMemory`.

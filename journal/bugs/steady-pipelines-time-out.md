@@ -1,8 +1,8 @@
 # Pipelines of a steady depth time out in a mild overload
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: under a flood of lookups for writes, the newest get goes first after 2.5 s and not 0.75 s
 
 **Found by** a model-made test of the storage layers.
 
@@ -10,6 +10,11 @@ Cost: none yet
 
 **Cause.** By a reading of the code: once a get has waited 750 ms, `S3Channel` sends the newest first. A connection's first read is always let in, so new gets keep coming, and the old ones wait until their readers give up.
 
-No fix has been tried.
+**Fix.** The line keeps its order until a get has waited 2.5 s. A second cause refused 2% of the reads: when all of a pipeline's replies left together, its next read
+[passed for a lone one](last-read-of-a-batch-refused.md).
 
-**Test.** `test_pipelines_of_a_steady_depth_are_only_slowed` in `tests/e2e/limits/test_crowds.py`.
+**What lost,** on paper: to choose by the line's estimated length. Under a flood that hovers at the limit, and the gets that go in order are those about to be given up.
+
+**What is left.** With more connections than the store can serve in a request's time, no order answers them all within 4 s. The manual now says so.
+
+**Tests.** `test_pipelines_of_a_steady_depth_are_only_slowed` in `tests/e2e/limits/test_crowds.py`.
