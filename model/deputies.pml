@@ -22,8 +22,8 @@ mtype = {
   D1_OLD_PANEL_ENDS, D1_NEW_PANEL_CONFIRMED,
   D2_LEADER_VOUCHES, D2_DEPUTIES_VOUCH, D2_AFTER_ARRIVAL, D2_SAME_PROCESS,
   D3_DISMISS, D3_LAST_PANEL, D3_VACANCY_TOO, D3_PROMISE_ONLY_RISES,
-  D4_NOT_BY_NAME, D4_NOT_BY_COPY,
-  NO_IMAGE_OF_A_LIVE_DISK, A_MEMBERS_CLOCK_RUNS, /* Assumptions. */
+  D4_NOT_BY_NAME, D4_NOT_BY_COPY, D4_NOT_BY_IMAGE,
+  A_MEMBERS_CLOCK_RUNS, /* An assumption. */
   READ_BEHIND_CLOSED_GATE, DEPUTY_REPLACED, ALL_RESTARTED, TAKEN_OVER, VACANCY_LEFT,
   DISMISSED_NODE_SERVES_AGAIN
 };
@@ -49,11 +49,11 @@ byte dismissed[LATER + 1]; /* It vouches for no panel up to this one. */
 mtype = { UNBORN, HEIR, NAMESAKE, FILE_COPY, IMAGE };
 mtype later = UNBORN;
 
-/* A ledger's entries hold only in the file that was locked. Nothing tells a disk's image from the
- * disk, so LATER does the same on both, and an heir that did less could never restart a cluster. */
+/* A ledger's entries hold only in the file that was locked. An HEIR runs on SPARE's own kernel.
+ * After a reboot it is like one on an IMAGE, whose word only lets a candidate outwait the panel. */
 #define SPEAKS_FOR_SPARE \
   (later == HEIR || later == NAMESAKE && LACKS(D4_NOT_BY_NAME) || \
-   later == FILE_COPY && LACKS(D4_NOT_BY_COPY) || later == IMAGE && LACKS(NO_IMAGE_OF_A_LIVE_DISK))
+   later == FILE_COPY && LACKS(D4_NOT_BY_COPY) || later == IMAGE && LACKS(D4_NOT_BY_IMAGE))
 
 active proctype Fate() {
   if
@@ -62,7 +62,7 @@ active proctype Fate() {
   :: d_step { CANDIDATES == 1 -> dead = BIT(0) }
   :: d_step { LACKS(D4_NOT_BY_NAME) -> later = NAMESAKE }
   :: d_step { LACKS(D4_NOT_BY_COPY) -> later = FILE_COPY }
-  :: d_step { LACKS(NO_IMAGE_OF_A_LIVE_DISK) -> later = IMAGE }
+  :: d_step { LACKS(D4_NOT_BY_IMAGE) -> later = IMAGE }
   fi
 }
 
@@ -117,7 +117,8 @@ inline dismiss() {
        if :: IS_MEMBER(i) && !(dead & BIT(i)) -> promise(i); i = 0 :: else -> i = 0; goto stop fi
      }
   :: d_step { IS_MEMBER(SPARE) && SPEAKS_FOR_SPARE -> how = (GOAL -> ALL_RESTARTED : 0) }
-     /* An operator's takeover waits, whether or not any member is dead. */
+     /* A takeover waits, as does a candidate on the word of an IMAGE,
+      * whether or not any member is dead. */
   :: d_step {
        claimed >= number ->
        when(!LACKS(A_MEMBERS_CLOCK_RUNS), lapsed = claimed);

@@ -24,18 +24,18 @@ Task<> NoteIn(OwnedStore& store, LogPosition& applied, LogPosition position) {
 // A machine runs one process at a time, so that one has the lock.
 class SimLedger : public Ledger {
  public:
-  explicit SimLedger(std::set<ProcessId>& entries) : entries_(entries) {}
+  explicit SimLedger(std::map<ProcessId, Ended>& entries) : entries_(entries) {}
 
   Future<Status> Enter(ProcessId self) override {
-    entries_.insert(self);
+    entries_[self] = Ended::kCertainly;
     return Future<Status>::Ready(kOk);
   }
-  Future<bool> Holds(ProcessId process) override {
-    return Future<bool>::Ready(entries_.contains(process));
+  Future<Ended> HasEnded(ProcessId process) override {
+    return Future<Ended>::Ready(entries_.contains(process) ? entries_[process] : Ended::kUnknown);
   }
 
  private:
-  std::set<ProcessId>& entries_;
+  std::map<ProcessId, Ended>& entries_;
 };
 
 }  // namespace
@@ -67,6 +67,11 @@ Machine::Machine(Deployment& deployment, std::string name, NodeOptions options)
     : deployment_(deployment), name_(std::move(name)), options_(options) {}
 
 Machine::~Machine() { Kill(); }
+
+void Machine::BootFromDiskOf(const Machine& owner) {
+  ledger_ = std::map(owner.ledger_);
+  for (auto& [process, ended] : ledger_) ended = Ended::kProbably;
+}
 
 bool Machine::serving() const { return run_ && run_->gateway; }
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <memory>
-#include <set>
 #include <string>
 
 #include "base/read_budget.h"
@@ -32,6 +32,8 @@ class Machine {
   void StepWallClock(Duration step);
   // The next process will not know that the earlier ones ran here.
   void LoseLedger() { ledger_.clear(); }
+  // The next process finds an image of that machine's ledger, or this one's own after a reboot.
+  void BootFromDiskOf(const Machine& owner);
 
   bool running() const { return run_ != nullptr; }
   // Whether the node has started, and so takes connections.
@@ -61,7 +63,7 @@ class Machine {
   std::string name_;
   NodeOptions options_;
   Process* process_ = nullptr;
-  std::set<ProcessId> ledger_;
+  std::map<ProcessId, Ended> ledger_;
   std::shared_ptr<Run> run_;
 };
 

@@ -16,7 +16,7 @@ namespace {
 
 struct TakeoverOptions {
   StoreOptions store;
-  bool store_is_whole = false;
+  Assurances given;
 };
 
 Task<Status> TakeOverAndReport(Store& store, TakeoverOptions options) {
@@ -28,11 +28,11 @@ Task<Status> TakeOverAndReport(Store& store, TakeoverOptions options) {
   CO_RETURN_IF_ERROR(identity);
   OwnedStore owned(store, kIdentityName, identity->id);
   CO_ASSIGN_OR_RETURN(const std::optional<Panel> gone,
-                      co_await TakeOver(owned, identity->id, options.store_is_whole));
+                      co_await TakeOver(owned, identity->id, options.given));
   if (gone) {
     fmt::print("The cluster no longer waits for {}. Any node may now lead.\n",
                NamesOf(gone->seats));
-  } else if (options.store_is_whole) {
+  } else if (options.given.store_is_whole || options.given.store_has_moved) {
     fmt::print("The log now ends where the store shows it to. Any node may lead.\n");
   } else {
     fmt::print("The log names no deputies, so the nodes need no takeover.\n");
@@ -45,8 +45,13 @@ Task<Status> TakeOverAndReport(Store& store, TakeoverOptions options) {
 Action DefineTakeover(CLI::App& command) {
   auto options = std::make_shared<TakeoverOptions>();
   AddStoreOption(command, options->store.url)->required();
-  command.add_flag("--store-is-whole", options->store_is_whole,
+  command.add_flag("--store-is-whole", options->given.store_is_whole,
                    "Every drive of the store is there, so give up whatever it does not show");
+  command.add_flag("--panel-is-dead", options->given.panel_is_dead,
+                   "The last leader, which ran 0.3.0, and its deputies have all been stopped");
+  command.add_flag(
+      "--store-has-moved", options->given.store_has_moved,
+      "This copy replaces the store that it was made from, which no node will use again");
   return [options]() -> Status {
     EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));

@@ -29,8 +29,8 @@ Error StillWritten() {
 
 class Takeover {
  public:
-  Takeover(Store& store, ClusterId cluster, bool store_is_whole)
-      : store_(store), cluster_(cluster), store_is_whole_(store_is_whole) {}
+  Takeover(Store& store, ClusterId cluster, Assurances given)
+      : store_(store), cluster_(cluster), given_(given) {}
 
   Task<Result<std::optional<Panel>>> Run() {
     CO_ASSIGN_OR_RETURN(const bool has_log, co_await Restart());
@@ -38,7 +38,13 @@ class Takeover {
     CO_RETURN_IF_ERROR(co_await ReadToEnd());
     end_ = tailer_.next();
     const std::optional<Panel> gone = tailer_.last_panel();
-    if (!gone && !store_is_whole_) co_return gone;
+    if (!gone && !given_.store_is_whole && !given_.store_has_moved) co_return gone;
+    if (gone && !gone->lapses_after && !given_.panel_is_dead) {
+      co_return MakeError(ErrorCode::kInvalid,
+                          "the last leader ran 0.3.0, and would go on acknowledging writes after a "
+                          "takeover. Stop {} or power their machines off, and add --panel-is-dead",
+                          NamesOf(gone->seats));
+    }
     co_await Sleep(kWatchTime);
 
     for (int failures = 0; !done_;) {
@@ -109,7 +115,7 @@ class Takeover {
       outwaited_.reset();
       campaign_.emplace(store_, cluster_, roots_, tailer_, "", "",
                         [this](const Panel&) { return Outwait(); });
-      if (store_is_whole_) campaign_->TrustAbsence();
+      if (given_.store_is_whole) campaign_->TrustAbsence();
     }
     CO_ASSIGN_OR_RETURN(const Campaign::Outcome outcome, co_await campaign_->Run());
     won_ = outcome == Campaign::Outcome::kWon;
@@ -119,11 +125,10 @@ class Takeover {
 
   // The campaign has closed the gate of the log as it now ends.
   Task<bool> Outwait() {
-    constexpr Duration kWait = kLongestVouching + kLongestVouching / kDriftDivisor;
     if (std::exchange(outwaited_, tailer_.next()) == tailer_.next()) co_return true;
     spdlog::info("waiting {:.0f} s, after which the old leader answers no read even if it is alive",
-                 kWait / 1.0s);
-    co_await Sleep(kWait);
+                 kTimeToOutwait / 1.0s);
+    co_await Sleep(kTimeToOutwait);
     co_return true;
   }
 
@@ -134,7 +139,7 @@ class Takeover {
 
   Store& store_;
   const ClusterId cluster_;
-  const bool store_is_whole_;
+  const Assurances given_;
   Roots roots_{store_, cluster_};
   BatchAssembler assembler_;
   Tailer tailer_{store_, cluster_, roots_, 0,
@@ -150,8 +155,8 @@ class Takeover {
 
 }  // namespace
 
-Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster, bool store_is_whole) {
-  Takeover takeover(store, cluster, store_is_whole);
+Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster, Assurances given) {
+  Takeover takeover(store, cluster, given);
   co_return co_await takeover.Run();
 }
 

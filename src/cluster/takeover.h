@@ -8,12 +8,21 @@
 
 namespace varve {
 
+// What the operator says, and nothing can check.
+struct Assurances {
+  // The store shows all that it has. The epoch is then begun even with no panel, and the latches
+  // are asked for no proof.
+  bool store_is_whole = false;
+  // No member of the panel runs. Only a panel that never lapses needs this.
+  bool panel_is_dead = false;
+  // The store was copied, and the original is given up. The epoch is then begun even with no panel.
+  bool store_has_moved = false;
+};
+
 // Closes the gate, outwaits the panel in the place of a dismissal (D5), and begins an epoch that
 // any node may take over. Gives the panel that it has passed over, or nothing if the log ends with
 // none. It first watches the log for a while, and fails with kInvalid if anyone is still writing
-// it. If the operator says that the store is whole, it begins such an epoch even with no panel, and
-// asks the latches for no proof.
-Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster,
-                                            bool store_is_whole = false);
+// it.
+Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster, Assurances given = {});
 
 }  // namespace varve

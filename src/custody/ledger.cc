@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <fstream>
 #include <mutex>
 #include <optional>
 
@@ -16,11 +17,12 @@ namespace varve {
 namespace {
 
 constexpr const char* kFileName = "ledger";
+constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
 // A log names the newest process that has served, or one shortly before it.
 constexpr size_t kMostBytesRead = 64 * kKiB;
 constexpr Duration kDiskPatience = 1s;
 
-// A line for each process. Every call may block.
+// Two lines for each process. Every call may block.
 class LedgerFile {
  public:
   explicit LedgerFile(std::string directory) : directory_(std::move(directory)) {}
@@ -29,22 +31,27 @@ class LedgerFile {
     ASSIGN_OR_RETURN(const File directory, File::OpenDirectory(directory_, /*create=*/true));
     ASSIGN_OR_RETURN(const File* file, Lock(directory, O_CREAT));
     ASSIGN_OR_RETURN(const std::string line, LineFor(*file, self));
-    ASSIGN_OR_RETURN(const bool found, Has(*file, line));
+    ASSIGN_OR_RETURN(const std::string scope, ScopeOfLock(*file));
+    ASSIGN_OR_RETURN(const bool found, Has(*file, line + scope));
     if (found && synced_) return kOk;
     synced_ = false;
     ASSIGN_OR_RETURN(const struct stat status, file->Stat());
-    if (!found) RETURN_IF_ERROR(file->Write(status.st_size, line));
+    if (!found) RETURN_IF_ERROR(file->Write(status.st_size, line + scope));
     RETURN_IF_ERROR(file->Sync());
     RETURN_IF_ERROR(directory.Sync());
     synced_ = true;
     return kOk;
   }
 
-  Result<bool> Holds(ProcessId process) {
+  Result<Ended> HasEnded(ProcessId process) {
     ASSIGN_OR_RETURN(const File directory, File::OpenDirectory(directory_, /*create=*/false));
     ASSIGN_OR_RETURN(const File* file, Lock(directory, 0));
     ASSIGN_OR_RETURN(const std::string line, LineFor(*file, process));
-    return Has(*file, line);
+    ASSIGN_OR_RETURN(const std::string scope, ScopeOfLock(*file));
+    ASSIGN_OR_RETURN(const bool had_this_lock, Has(*file, line + scope));
+    if (had_this_lock) return Ended::kCertainly;
+    ASSIGN_OR_RETURN(const bool found, Has(*file, line));
+    return found ? Ended::kProbably : Ended::kUnknown;
   }
 
  private:
@@ -80,6 +87,14 @@ class LedgerFile {
                        status.stx_btime.tv_nsec);
   }
 
+  // A lock keeps out only the processes of one running kernel, and only on one device.
+  static Result<std::string> ScopeOfLock(const File& file) {
+    ASSIGN_OR_RETURN(const struct stat status, file.Stat());
+    std::string boot;
+    if (!(std::ifstream(kBootIdPath) >> boot)) return SystemError("read", kBootIdPath);
+    return fmt::format("  {} {}\n", boot, status.st_dev);
+  }
+
   static Result<bool> Has(const File& file, std::string_view line) {
     ASSIGN_OR_RETURN(const struct stat status, file.Stat());
     const size_t size = std::min<size_t>(status.st_size, kMostBytesRead);
@@ -101,10 +116,10 @@ class DiskLedger : public Ledger {
     return OnDisk([self](LedgerFile& file) { return file.Enter(self); });
   }
 
-  Future<bool> Holds(ProcessId process) override {
+  Future<Ended> HasEnded(ProcessId process) override {
     return OnDisk([process](LedgerFile& file) {
-      const Result<bool> found = file.Holds(process);
-      return found.ok() && *found;
+      const Result<Ended> ended = file.HasEnded(process);
+      return ended.ok() ? *ended : Ended::kUnknown;
     });
   }
 

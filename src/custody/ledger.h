@@ -9,8 +9,12 @@
 
 namespace varve {
 
+// Whether a process, or a panel, will never vouch again.
+enum class Ended : uint8_t { kUnknown, kProbably, kCertainly };
+
 // The processes that have served on panels from one cache directory. Each holds the ledger's lock
-// from its entry until it ends. So whoever has the lock knows that all the others are dead (D4).
+// from its entry until it ends. So whoever has the lock knows that the others are dead, if they ran
+// on the same device and since the same boot. Otherwise the disk may be an image of theirs (D4).
 // Any thread may call. A disk that hangs gives no answer.
 class Ledger {
  public:
@@ -18,8 +22,8 @@ class Ledger {
 
   // Adds this process, durably, unless it is there.
   virtual Future<Status> Enter(ProcessId self) = 0;
-  // Whether this process has the lock, and finds that entry. False after any failure.
-  virtual Future<bool> Holds(ProcessId process) = 0;
+  // Unknown unless this process has the lock, and finds that entry.
+  virtual Future<Ended> HasEnded(ProcessId process) = 0;
 };
 
 // It touches the directory only once it is used, and must outlive all vouching by this process.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,8 @@ struct Panel {
   PanelId id;
   std::vector<Seat> seats;  // The leader's is the first.
   OptionalFields optional_fields;
+  // The bound of D5. Unset if its leader ran 0.3.0, which had none.
+  std::optional<Duration> lapses_after;
 };
 
 inline bool IsSound(const Panel& panel) {

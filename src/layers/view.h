@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/limits.h"
 #include "base/result.h"
 #include "base/types.h"
 #include "layers/checkpoint.h"
@@ -89,6 +90,11 @@ struct View {
   // How long ago a leader last vouched for it. Never less than the lag.
   Duration Unvouched(Instant now) const {
     return std::max(Lag(now), Elapsed(freshness.vouched_at, now));
+  }
+  // Deputies keep a leader and its followers fresh without the store, so no lag shows its loss. But
+  // even an idle leader adds to the log.
+  bool LogHasStalled(Instant now) const {
+    return Unvouched(now) <= kMaxLag && Elapsed(applied_by, now) > kMaxLag;
   }
   // The cluster's clock, as well as this node knows it.
   ClusterTime EstimateTime(Instant now) const;

@@ -24,7 +24,7 @@ const std::optional<Panel>& Deputation::OnSend(Slot slot, bool last) {
     named_.reset();
   } else if (!named_ || named_->seats != wanted_ || dismissed_) {
     ++newest_.serial;
-    named_ = Panel{newest_, wanted_};
+    named_ = Panel{.id = newest_, .seats = wanted_, .lapses_after = kLongestVouching};
     named_from_ = slot;
     dismissed_ = false;
   }

@@ -8,12 +8,14 @@
 #include <vector>
 
 #include "layers/panel.h"
+#include "layers/timeline.h"
 
 namespace varve {
 
 // A panel vouches only this long after a look that found its gate open. So whoever closes the gate
 // and then waits as long has ended the panel, even if none of its members can be reached (D5).
 inline constexpr Duration kLongestVouching = 30s;
+inline constexpr Duration kTimeToOutwait = kLongestVouching + kLongestVouching / kDriftDivisor;
 
 // Which panel a leader's records name, and when it may be asked. A candidate need only dismiss the
 // panel of the log's last record, because the leader asks none but that of the last record that it
@@ -33,6 +35,8 @@ class Deputation {
 
   // The panel that may be asked now, if any.
   const Panel* sitting() const;
+  // Whether the last record sent names a panel that has been refused.
+  bool dismissed() const { return named_ && dismissed_; }
   // Whether the last record sent gives this process a seat.
   bool Names(ProcessId process) const;
 

@@ -105,13 +105,9 @@ const char* ReadProof(const Node& node, const View& view) {
   return view.panel ? "deputies" : "store";
 }
 
-// Deputies keep a leader and its followers fresh without the store, so no lag shows its loss. But
-// even an idle leader adds to the log.
 std::string StoreState(const View& view) {
   if (view.state->store_full) return "full";
-  const Instant now = Now();
-  return view.Unvouched(now) <= kMaxLag && Elapsed(view.applied_by, now) > kMaxLag ? "stalled"
-                                                                                   : "ok";
+  return view.LogHasStalled(Now()) ? "stalled" : "ok";
 }
 
 void AddNode(const Service& service, std::vector<InfoField>& fields) {

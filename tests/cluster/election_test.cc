@@ -208,9 +208,15 @@ TEST_F(BallotTest, CountsRefusalsOnlyOnceTheLogHasMissedTwoHeartbeats) {
   Watch(5ms, kLost);
   for (const Duration at : {5ms, 250ms, 500ms}) {
     ASSERT_EQ(AskTime(at), at);
-    Ask(at, {{"leader", kRefuses}, {"a", kRefuses}, {"b", kRefuses}, {"c", kRefuses}});
+    Ask(at, {{"leader", kRefuses}, {"a", agrees_}, {"b", kRefuses}, {"c", kRefuses}});
     EXPECT_EQ(LookAt(at + 100ms), at == 500ms ? kClaim : kWait);
   }
+}
+
+TEST_F(BallotTest, CountsNoRefusalsIfEveryNodeRefuses) {
+  Watch(5ms, kLost);
+  Ask(500ms, {{"leader", kRefuses}, {"a", kRefuses}, {"b", kRefuses}, {"c", kRefuses}});
+  EXPECT_EQ(ClaimTime(500ms), 1s);
 }
 
 TEST_F(BallotTest, WaitsOutALease) {

@@ -1,6 +1,7 @@
 #include "custody/ledger.h"
 
 #include <filesystem>
+#include <fstream>
 
 #include "tests/store/harness.h"
 
@@ -29,34 +30,48 @@ TEST_F(LedgerTest, HoldsTheProcessesThatHaveEnded) {
   Entered(1);
   Entered(2);
   const auto heir = LedgerIn(cache_.path());
-  EXPECT_TRUE(Await(heir->Holds(1)));
-  EXPECT_TRUE(Await(heir->Holds(2)));
-  EXPECT_FALSE(Await(heir->Holds(3)));
+  EXPECT_EQ(Await(heir->HasEnded(1)), Ended::kCertainly);
+  EXPECT_EQ(Await(heir->HasEnded(2)), Ended::kCertainly);
+  EXPECT_EQ(Await(heir->HasEnded(3)), Ended::kUnknown);
 }
 
 TEST_F(LedgerTest, HoldsNoProcessWhileOneRuns) {
   auto first = Entered(1);
   const auto second = LedgerIn(cache_.path());
-  EXPECT_FALSE(Await(second->Holds(1)));
+  EXPECT_EQ(Await(second->HasEnded(1)), Ended::kUnknown);
   EXPECT_FALSE(Await(second->Enter(2)).ok());
   first.reset();
-  EXPECT_TRUE(Await(second->Holds(1)));
+  EXPECT_EQ(Await(second->HasEnded(1)), Ended::kCertainly);
 }
 
 TEST_F(LedgerTest, ACopyHoldsNobody) {
   const auto original = Entered(1);
   const TemporaryDirectory copy;
   std::filesystem::copy(cache_ / "ledger", copy / "ledger");
-  EXPECT_FALSE(Await(LedgerIn(copy.path())->Holds(1)));
+  EXPECT_EQ(Await(LedgerIn(copy.path())->HasEnded(1)), Ended::kUnknown);
+}
+
+// The last is an entry as 0.3.0 wrote it.
+TEST_F(LedgerTest, AnEntryFromAnotherBootOrDeviceProvesNoDeath) {
+  Entered(1);
+  std::string line;
+  std::string boot;
+  std::string device;
+  std::getline(std::ifstream(cache_ / "ledger"), line) >> boot >> device;
+  for (const std::string& scope :
+       {"  other " + device + "\n", "  " + boot + " 0\n", std::string()}) {
+    std::ofstream(cache_ / "ledger") << line << '\n' << scope;
+    EXPECT_EQ(Await(LedgerIn(cache_.path())->HasEnded(1)), Ended::kProbably) << scope;
+  }
 }
 
 TEST_F(LedgerTest, OneThatWasDeletedIsMadeAgain) {
   auto first = Entered(1);
   std::filesystem::remove(cache_ / "ledger");
-  EXPECT_FALSE(Await(LedgerIn(cache_.path())->Holds(1)));
+  EXPECT_EQ(Await(LedgerIn(cache_.path())->HasEnded(1)), Ended::kUnknown);
   EXPECT_EQ(Message(Await(first->Enter(1))), "OK");
   first.reset();
-  EXPECT_TRUE(Await(LedgerIn(cache_.path())->Holds(1)));
+  EXPECT_EQ(Await(LedgerIn(cache_.path())->HasEnded(1)), Ended::kCertainly);
 }
 
 TEST_F(LedgerTest, ATornEntryHidesNoLaterOne) {
@@ -64,8 +79,8 @@ TEST_F(LedgerTest, ATornEntryHidesNoLaterOne) {
   std::filesystem::resize_file(cache_ / "ledger", 20);
   Entered(2);
   const auto heir = LedgerIn(cache_.path());
-  EXPECT_FALSE(Await(heir->Holds(1)));
-  EXPECT_TRUE(Await(heir->Holds(2)));
+  EXPECT_EQ(Await(heir->HasEnded(1)), Ended::kUnknown);
+  EXPECT_EQ(Await(heir->HasEnded(2)), Ended::kCertainly);
 }
 
 }  // namespace

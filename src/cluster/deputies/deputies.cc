@@ -24,9 +24,17 @@ constexpr Duration kSwapPause = 1min;
 constexpr Duration kQuietTime = 10s;
 constexpr Duration kWarningInterval = 10min;
 
-Task<> Settle(Task<Status> look, Promise<Status> outcome) { outcome.Set(co_await look); }
+Task<Status> LookIn(const Storage& storage, GateId gate) {
+  return LookAtGate(*storage.store, storage.cluster, gate);
+}
 
 }  // namespace
+
+Deputies::Deputies(NodeShared& node, GateId gate)
+    : node_(node),
+      gate_(gate),
+      looks_(std::make_shared<StoreLooks>(std::bind_front(LookIn, node.environment.storage, gate),
+                                          (node.tuning.proofs.overlapping_looks + 1) / 2)) {}
 
 size_t Deputies::wanted() const {
   return gate_closed_ ? 0 : node_.views.Load()->state->settings.deputies;
@@ -52,6 +60,11 @@ bool Deputies::sitting() const {
   return deputation_.sitting() != nullptr;
 }
 
+bool Deputies::dismissed() const {
+  const std::lock_guard lock(mutex_);
+  return deputation_.dismissed();
+}
+
 Task<Done> Deputies::RunUntil(Promise<Done> ended) {
   const absl::Cleanup close_links = [this] {
     chosen_.clear();
@@ -65,15 +78,19 @@ Task<Done> Deputies::RunUntil(Promise<Done> ended) {
   co_return co_await ended.future();
 }
 
-Task<Status> Deputies::VouchOr(Look look) {
-  const auto sitting = Sitting();
-  if (!sitting) co_return co_await look();
-  const auto& [panel, links] = *sitting;
-  if (!node_.oath.Vouches(panel) && !PLANTED_BUG("dismissed_leader_vouches")) {
-    OnRefused(panel);
-    co_return co_await look();
+Task<Status> Deputies::Look() {
+  const StoreLooks::Question question = looks_->Ask();
+  auto sitting = Sitting();
+  if (sitting && !node_.oath.Vouches(sitting->first) && !PLANTED_BUG("dismissed_leader_vouches")) {
+    OnRefused(sitting->first);
+    sitting.reset();
+  }
+  if (!sitting) {
+    looks_->LookFor(question.number);
+    co_return co_await question.answer;
   }
 
+  const auto& [panel, links] = *sitting;
   std::vector<Future<std::optional<bool>>> answers;
   Instant late_at = Instant::max();
   for (DeputyLink* link : links) {
@@ -81,15 +98,17 @@ Task<Status> Deputies::VouchOr(Look look) {
     answers.push_back(link->Ask(panel));
   }
   const Promise<bool> in_time;
-  const Promise<Status> outcome;
   TaskScope scope;
-  scope.Spawn(Gather(panel, std::move(answers), in_time, outcome));
+  Future<bool> vouched = Start(scope, Gather(panel, std::move(answers), question.number, in_time));
   if (co_await in_time.future().OrAt(late_at, false)) co_return kOk;
   // Either may still be first, since the store may have stalled.
   REACHED("deputies.store_asked_too");
   late_vouches.Add();
-  scope.Spawn(Settle(look(), outcome));
-  co_return co_await outcome.future();
+  looks_->LookFor(question.number);
+  const Status open = co_await question.answer;
+  if (!open.Is(ErrorCode::kUnavailable)) co_return open;
+  if (co_await std::move(vouched).OrAt(Now() + kTick, false)) co_return kOk;
+  co_return open;
 }
 
 std::optional<std::pair<PanelId, std::vector<DeputyLink*>>> Deputies::Sitting() {
@@ -112,22 +131,23 @@ std::optional<std::pair<PanelId, std::vector<DeputyLink*>>> Deputies::Sitting() 
   return std::pair(panel->id, std::move(links));
 }
 
-Task<> Deputies::Gather(PanelId panel, std::vector<Future<std::optional<bool>>> answers,
-                        Promise<bool> all, Promise<Status> outcome) {
+Task<bool> Deputies::Gather(PanelId panel, std::vector<Future<std::optional<bool>>> answers,
+                            int64_t question, Promise<bool> all) {
+  std::optional<bool> yes;
   for (const auto& answer : answers) {
-    const std::optional<bool> yes = co_await answer;
-    if (yes == true) continue;
-    if (yes) OnRefused(panel);
-    co_return all.Set(false);
+    yes = co_await answer;
+    if (yes != true) break;
   }
+  if (yes == false) OnRefused(panel);
   // The deputies' machines may have stood still together with this one.
   node_.freezes.CheckHostClock();
-  if (node_.freezes.long_noticed_at() > gate_open_at_) co_return all.Set(false);
+  const bool vouched = yes == true && node_.freezes.long_noticed_at() <= gate_open_at_;
+  all.Set(vouched);
+  if (!vouched) co_return false;
   REACHED("deputies.vouched");
   vouches.Add();
-  vouched_at_ = Now();
-  all.Set(true);
-  outcome.Set(kOk);
+  looks_->Answer(question, kOk);
+  co_return true;
 }
 
 // Only the gate says whether the candidate went on to claim. If not, a new panel soon sits.
@@ -160,12 +180,6 @@ void Deputies::Review() {
       leaving_.splice(leaving_.begin(), chosen_, link);
     }
   }
-  leaving_.remove_if([this](const DeputyLink& link) {
-    const auto is_same = [&](const DeputyLink& other) { return other.seat() == link.seat(); };
-    const std::lock_guard lock(mutex_);
-    return link.broken() || !link.seat() || !deputation_.Names(link.seat()->process) ||
-           std::ranges::any_of(chosen_, is_same);
-  });
   while (chosen_.size() < wanted()) {
     const std::optional<Member> spare = Spare(Now() - kRetryPause);
     if (!spare) break;
@@ -184,6 +198,10 @@ void Deputies::Review() {
   if (enlisted == 0 || enlisted < wanted()) seats.clear();
   const std::lock_guard lock(mutex_);
   deputation_.Appoint(std::move(seats));
+  // A process keeps its one link while it is named, since a new one would begin its 30 s anew (D5).
+  leaving_.remove_if([this](const DeputyLink& link) {
+    return !link.seat() || !deputation_.Names(link.seat()->process);
+  });
 }
 
 std::optional<Member> Deputies::Spare(Instant before) const {
@@ -195,7 +213,8 @@ std::optional<Member> Deputies::Spare(Instant before) const {
     const auto is_it = [&](const DeputyLink& link) {
       return link.member().peer_address == member.peer_address;
     };
-    if (tried_at >= before || std::ranges::any_of(chosen_, is_it)) continue;
+    const bool linked = std::ranges::any_of(chosen_, is_it) || std::ranges::any_of(leaving_, is_it);
+    if (tried_at >= before || linked) continue;
     before = tried_at;
     best = std::move(member);
   }
@@ -216,13 +235,12 @@ void Deputies::WarnIfShort(size_t enlisted) {
 // closed with no word to the panel, as by a takeover or by a candidate that dismissed an earlier
 // panel.
 Task<> Deputies::WatchGate() {
-  const Storage& storage = node_.environment.storage;
   while (!gate_closed_) {
     co_await Sleep(kGateInterval);
     if (!sitting()) continue;
     const Instant began = Now();
     ForEachLink(&DeputyLink::BeforeLook);
-    const Status open = co_await LookAtGate(*storage.store, storage.cluster, gate_);
+    const Status open = co_await LookIn(node_.environment.storage, gate_);
     gate_closed_ = open.Is(ErrorCode::kExists);
     if (!open.ok()) continue;
     gate_open_at_ = began;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-#include <functional>
 #include <list>
 #include <map>
 #include <mutex>
@@ -9,6 +7,7 @@
 #include "base/async.h"
 #include "cluster/context/context.h"
 #include "cluster/deputies/deputy_link.h"
+#include "cluster/deputies/store_looks.h"
 #include "log/deputation.h"
 #include "log/epochs.h"
 
@@ -18,35 +17,33 @@ namespace varve {
 // slow or gone, and has them vouch. With too few, it names none, and the store answers.
 class Deputies {
  public:
-  using Look = std::function<Task<Status>()>;
+  Deputies(NodeShared& node, GateId gate);
 
-  Deputies(NodeShared& node, GateId gate) : node_(node), gate_(gate) {}
-
-  // Any thread may call these. The first two are as for Deputation.
+  // Any thread may call these. They are as for Deputation.
   std::optional<Panel> OnSend(Slot slot, bool last);
   void OnConfirmed(Slot slot);
   bool sitting() const;
-  // When the panel last vouched.
-  Instant vouched_at() const { return vouched_at_; }
+  bool dismissed() const;
 
   // The rest is for the `proofs` executor. Deputies are enlisted only while this runs.
   Task<Done> RunUntil(Promise<Done> ended);
-  // Promises what LookAtGate does. It calls `look` only if no panel sits, or one is late or
+  // Promises what LookAtGate does. It asks the store only if no panel sits, or one is late or
   // refuses.
-  Task<Status> VouchOr(Look look);
+  Task<Status> Look();
 
  private:
   using Links = std::list<DeputyLink>;
 
   // The sitting panel, and a link to each of its deputies. Unset if one is missing.
   std::optional<std::pair<PanelId, std::vector<DeputyLink*>>> Sitting();
-  Task<> Gather(PanelId panel, std::vector<Future<std::optional<bool>>> answers, Promise<bool> all,
-                Promise<Status> outcome);
+  // Gives whether all have vouched, and says so in `all` too.
+  Task<bool> Gather(PanelId panel, std::vector<Future<std::optional<bool>>> answers,
+                    int64_t question, Promise<bool> all);
   void OnRefused(PanelId panel);
   Task<> KeepEnlisted();
   void ForEachLink(void (DeputyLink::*step)());
   void Review();
-  // The live follower that was tried longest ago, if that was before `before`.
+  // The live follower with no link that was tried longest ago, if that was before `before`.
   std::optional<Member> Spare(Instant before) const;
   void WarnIfShort(size_t enlisted);
   Task<> WatchGate();
@@ -61,7 +58,7 @@ class Deputies {
   std::map<std::string, Instant> tried_at_;  // By address.
   bool gate_closed_ = false;
   Instant gate_open_at_ = Now();
-  std::atomic<Instant> vouched_at_ = kLongAgo;
+  const std::shared_ptr<StoreLooks> looks_;
   Instant warn_at_;
   Signal changed_;
 };

@@ -41,7 +41,7 @@ class Deputy {
   // False if no sound node would have sent it.
   bool Take(Caller& caller, const Bytes& message);
   Task<> AnswerSlowly(Caller& caller, ToDeputy request);
-  void Answer(Caller& caller, bool yes) const;
+  void Answer(Caller& caller, bool yes, bool probably = false) const;
 
   NodeShared& node_;
   const Instant began_ = Now();
@@ -85,8 +85,10 @@ bool Deputy::Take(Caller& caller, const Bytes& message) {
 
 Task<> Deputy::AnswerSlowly(Caller& caller, ToDeputy request) {
   bool yes = false;
+  Ended ended = Ended::kUnknown;
   if (const auto* dismiss = std::get_if<DismissPanel>(&request)) {
-    yes = IsSound(dismiss->panel) && co_await DismissHere(node_, dismiss->panel);
+    if (IsSound(dismiss->panel)) ended = co_await DismissHere(node_, dismiss->panel);
+    yes = ended == Ended::kCertainly;
   } else {
     const Status entered = co_await EnterLedger(node_);
     yes = entered.ok();
@@ -97,12 +99,15 @@ Task<> Deputy::AnswerSlowly(Caller& caller, ToDeputy request) {
     }
   }
   caller.waiting = false;
-  Answer(caller, yes);
+  Answer(caller, yes, ended == Ended::kProbably);
 }
 
-void Deputy::Answer(Caller& caller, bool yes) const {
-  caller.link->Send(Encode(
-      DeputyAnswer{.yes = yes, .process = node_.oath.process(), .age = Elapsed(began_, Now())}));
+void Deputy::Answer(Caller& caller, bool yes, bool probably) const {
+  node_.freezes.CheckHostClock();
+  caller.link->Send(Encode(DeputyAnswer{.yes = yes,
+                                        .process = node_.oath.process(),
+                                        .age = Elapsed(began_, Now()) + node_.freezes.lost(),
+                                        .probably = probably}));
 }
 
 }  // namespace
@@ -111,17 +116,18 @@ Task<> StayInLedger(NodeShared& node) {
   for (;; co_await Sleep(kLedgerInterval)) std::ignore = co_await EnterLedger(node);
 }
 
-Task<bool> DismissHere(NodeShared& node, Panel panel) {
-  if (node.oath.Dismiss(panel)) co_return true;
+Task<Ended> DismissHere(NodeShared& node, Panel panel) {
+  if (node.oath.Dismiss(panel)) co_return Ended::kCertainly;
+  Ended ended = Ended::kUnknown;
   Ledger* const ledger = node.environment.ledger;
-  if (ledger == nullptr) co_return false;
+  if (ledger == nullptr) co_return ended;
   const Instant deadline = Now() + kDiskPatience;
   for (const Panel::Seat& seat : panel.seats) {
-    if (!co_await ledger->Holds(seat.process).OrAt(deadline, false)) continue;
-    REACHED("deputies.heir_spoke");
-    co_return true;
+    const Ended holder = co_await ledger->HasEnded(seat.process).OrAt(deadline, Ended::kUnknown);
+    ended = std::max(ended, holder);
   }
-  co_return false;
+  if (ended == Ended::kCertainly) REACHED("deputies.heir_spoke");
+  co_return ended;
 }
 
 Task<Done> ServeAsDeputy(NodeShared& node) {

@@ -11,8 +11,8 @@ namespace varve {
 // directory is emptied meanwhile.
 Task<> StayInLedger(NodeShared& node);
 
-// True if this process has a seat and gives it up, or knows that a seat's holder is dead.
-Task<bool> DismissHere(NodeShared& node, Panel panel);
+// Gives up this process's seat. If it has none, says what its ledger shows of the seats' holders.
+Task<Ended> DismissHere(NodeShared& node, Panel panel);
 
 // Answers the leaders and candidates that dial PeerService::kDeputy. Run it on the `proofs`
 // executor. It ends only with that.

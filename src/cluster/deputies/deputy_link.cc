@@ -18,12 +18,15 @@ constexpr int kMostTicksToEnlist = 30;
 }  // namespace
 
 DeputyLink::DeputyLink(Transport& transport, Member member, std::function<void()> on_change)
-    : member_(std::move(member)),
-      on_change_(std::move(on_change)),
-      link_(transport.Dial(member_.peer_address, PeerService::kDeputy)) {
+    : transport_(transport), member_(std::move(member)), on_change_(std::move(on_change)) {
+  Dial();
+  link_->Send(Encode(ToDeputy(Enlist{})));
+}
+
+void DeputyLink::Dial() {
+  link_ = transport_.Dial(member_.peer_address, PeerService::kDeputy);
   link_->Start({.on_message = [this](const Bytes& message) { OnMessage(message); },
                 .on_close = [this] { Break(); }});
-  link_->Send(Encode(ToDeputy(Enlist{})));
 }
 
 Future<std::optional<bool>> DeputyLink::Ask(PanelId panel) {
@@ -32,15 +35,16 @@ Future<std::optional<bool>> DeputyLink::Ask(PanelId panel) {
 }
 
 void DeputyLink::Tick() {
+  if (seat_ && !link_) Dial();
   if (!seat_ || !requests_.empty()) ++silent_ticks_;
   late_ticks_ = late_ || Now() >= late_at() ? late_ticks_ + 1 : std::max(late_ticks_ - 1, 0);
 }
 
 bool DeputyLink::gone() const {
-  return broken() || silent_ticks_ > (seat_ ? kMostSilentTicks : kMostTicksToEnlist);
+  return has_broken_ || silent_ticks_ > (seat_ ? kMostSilentTicks : kMostTicksToEnlist);
 }
 
-bool DeputyLink::takes_requests() const { return !broken() && requests_.size() < kMostRequests; }
+bool DeputyLink::takes_requests() const { return link_ && requests_.size() < kMostRequests; }
 
 bool DeputyLink::slow() const { return late_ticks_ > kMostSilentTicks; }
 
@@ -50,12 +54,12 @@ Instant DeputyLink::late_at() const {
 
 void DeputyLink::OnMessage(const Bytes& message) {
   const Result<DeputyAnswer> answer = Decode<DeputyAnswer>(message);
-  if (!answer.ok() || answer->age < 0s || (seat_ ? requests_.empty() : !answer->yes))
-    return Break();
+  if (!answer.ok() || answer->age < 0s) return Break();
+  if (seat_ ? requests_.empty() || answer->process != seat_->process : !answer->yes) return Break();
   silent_ticks_ = 0;
   heard_ = {Now(), answer->age};
   if (!seat_) {
-    // Its panel sits only once a later look has found the gate open (D1).
+    // No record names it yet, so its panel sits only once a later look finds the gate open (D1).
     gate_open_ = before_look_ = heard_;
     seat_ = {answer->process, member_.name, member_.peer_address};
     return on_change_();
@@ -69,6 +73,7 @@ void DeputyLink::OnMessage(const Bytes& message) {
 
 void DeputyLink::Break() {
   link_.reset();
+  has_broken_ = true;
   for (const Request& request : std::exchange(requests_, {})) request.answer.Set(std::nullopt);
   on_change_();
 }

@@ -12,7 +12,8 @@
 
 namespace varve {
 
-// The leader's link to one deputy. It is never dialled again, so one process gives every answer.
+// The leader's link to one deputy. If it breaks it is dialled again, since a stalled store would
+// take no record that names another. Only the process that was enlisted may answer.
 class DeputyLink {
  public:
   // `on_change` runs when the deputy has been enlisted, and when the link breaks.
@@ -31,8 +32,7 @@ class DeputyLink {
 
   // Call at even intervals. Time is counted in these, so a pause of this process blames nobody.
   void Tick();
-  bool broken() const { return link_ == nullptr; }
-  // It has broken, or has left a request unanswered for long.
+  // It has ever broken, or has left a request unanswered for long.
   bool gone() const;
   // One that is silent is still asked. It may come back before a stalled store does.
   bool takes_requests() const;
@@ -53,9 +53,11 @@ class DeputyLink {
     Duration there{};
   };
 
+  void Dial();
   void OnMessage(const Bytes& message);
   void Break();
 
+  Transport& transport_;
   const Member member_;
   std::function<void()> on_change_;
   std::optional<Panel::Seat> seat_;
@@ -63,6 +65,7 @@ class DeputyLink {
   Moment heard_;  // The last answer.
   Moment before_look_;
   Moment gate_open_;
+  bool has_broken_ = false;
   int silent_ticks_ = 0;
   bool late_ = false;  // The last answer was.
   int late_ticks_ = 0;

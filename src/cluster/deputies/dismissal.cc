@@ -17,49 +17,70 @@ constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
 
-Task<bool> Dismissal::Await(Panel panel) {
-  if (PLANTED_BUG("panel_not_dismissed")) co_return true;
+Task<bool> Dismissal::BeforeClaim(Panel panel) {
+  co_await AskAll(std::move(panel));
+  co_return IsOver() || (ended_ == Ended::kProbably && !gate_closed_at_);
+}
+
+Task<bool> Dismissal::BehindClosedGate(Panel panel) {
+  co_await AskAll(std::move(panel));
+  if (!gate_closed_at_) gate_closed_at_ = Now();
+  co_return IsOver();
+}
+
+bool Dismissal::IsOver() const {
+  if (ended_ == Ended::kCertainly || PLANTED_BUG("panel_not_dismissed")) return true;
+  return ended_ == Ended::kProbably && gate_closed_at_ &&
+         Now() >= *gate_closed_at_ + kTimeToOutwait;
+}
+
+Task<> Dismissal::AskAll(Panel panel) {
   if (panel_ != panel.id) {
     requests_.Cancel();
     asked_.clear();
     panel_ = panel.id;
-    dismissed_ = false;
+    ended_ = Ended::kUnknown;
+    gate_closed_at_.reset();
     began_ = Now();
   }
-  for (size_t seat = panel.seats.size() + 1; seat-- > 0 && !dismissed_;) {
+  for (size_t seat = panel.seats.size() + 1; seat-- > 0 && !IsOver();) {
     if (asked_.insert(seat).second) requests_.Spawn(Ask(panel, seat));
   }
-  if (!dismissed_) co_await answered_.WaitUntil(Now() + kLongestWait);
-  if (!dismissed_) Complain(panel);
-  co_return dismissed_;
+  if (!IsOver()) co_await answered_.WaitUntil(Now() + kLongestWait);
+  if (!IsOver()) Complain(panel);
 }
 
 Task<> Dismissal::Ask(Panel panel, size_t seat) {
-  Task<bool> request = seat < panel.seats.size() ? AskPeer(panel, panel.seats[seat].peer_address)
-                                                 : DismissHere(node_.shared, panel);
-  const bool yes = co_await request;
+  Task<Ended> request = seat < panel.seats.size() ? AskPeer(panel, panel.seats[seat].peer_address)
+                                                  : DismissHere(node_.shared, panel);
+  const Ended ended = co_await request;
   asked_.erase(seat);
-  dismissed_ |= yes;
-  if (yes) answered_.Notify();
+  ended_ = std::max(ended_, ended);
+  if (ended == Ended::kCertainly) answered_.Notify();
 }
 
-Task<bool> Dismissal::AskPeer(Panel panel, std::string address) const {
-  if (address == node_.shared.self.peer_address) co_return false;
+Task<Ended> Dismissal::AskPeer(Panel panel, std::string address) const {
+  if (address == node_.shared.self.peer_address) co_return Ended::kUnknown;
   const std::optional<Bytes> message = co_await AskOnce(
       *node_.shared.environment.transport, std::move(address), PeerService::kDeputy,
       Encode(ToDeputy(DismissPanel{std::move(panel)})), kAskPatience);
-  if (!message) co_return false;
+  if (!message) co_return Ended::kUnknown;
   const Result<DeputyAnswer> answer = Decode<DeputyAnswer>(*message);
-  co_return answer.ok() && answer->yes;
+  if (answer.ok() && answer->yes) co_return Ended::kCertainly;
+  co_return answer.ok() && answer->probably ? Ended::kProbably : Ended::kUnknown;
 }
 
 void Dismissal::Complain(const Panel& panel) {
   REACHED("deputies.none_reached");
   if (Now() < began_ + kQuietTime) return;
-  node_.shared.NoteAwaited(NamesOf(panel.seats, ","));
+  if (ended_ == Ended::kUnknown) node_.shared.NoteAwaited(NamesOf(panel.seats, ","));
   if (Now() < warned_at_ + kWarningInterval) return;
   warned_at_ = Now();
-  spdlog::warn("{}", WhyNoTakeover(NamesOf(panel.seats)));
+  if (ended_ == Ended::kUnknown) return spdlog::warn("{}", WhyNoTakeover(NamesOf(panel.seats)));
+  spdlog::warn(
+      "the last leader and its deputies ({}) do not answer. The disk of one is back after a reboot "
+      "or a move, but may be an image, so the next leader waits {:.0f} s in all before it begins",
+      NamesOf(panel.seats), kTimeToOutwait / 1.0s);
 }
 
 }  // namespace varve

@@ -7,23 +7,28 @@
 
 namespace varve {
 
-// A candidate's side of D3. It has any one member give a panel up.
+// A candidate's side of D3 and D4. It has any one member give a panel up. Failing that, it outwaits
+// a panel of which a member has probably died.
 class Dismissal {
  public:
   explicit Dismissal(NodeContext& node) : node_(node) {}
 
-  // As Campaign::Dismiss. It soon gives up, so that the caller can read on, but its requests stay
-  // under way for the next call.
-  Task<bool> Await(Panel panel);
+  // Both soon give up, so that the caller can read on, but their requests stay under way for the
+  // next call. The first says whether a claim would be of use, and the second is Campaign::Dismiss.
+  Task<bool> BeforeClaim(Panel panel);
+  Task<bool> BehindClosedGate(Panel panel);
 
  private:
+  Task<> AskAll(Panel panel);
   Task<> Ask(Panel panel, size_t seat);
-  Task<bool> AskPeer(Panel panel, std::string address) const;
+  Task<Ended> AskPeer(Panel panel, std::string address) const;
+  bool IsOver() const;
   void Complain(const Panel& panel);
 
   NodeContext& node_;
   PanelId panel_;
-  bool dismissed_ = false;
+  Ended ended_ = Ended::kUnknown;
+  std::optional<Instant> gate_closed_at_;  // By this node, in whichever of its campaigns.
   Instant began_;
   Instant warned_at_ = kLongAgo;
   std::set<size_t> asked_;  // The seats that have yet to answer. This node counts as one more.

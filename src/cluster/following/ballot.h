@@ -36,6 +36,8 @@ class Ballot {
   bool is_open(Instant now) const;
   // The leader's process has ended, or no longer leads.
   bool holder_gone() const { return holder_gone_; }
+  // Others besides the holder were asked, and none of them has agreed.
+  bool stands_alone() const { return question_.asked > 1 && agreed_ == 1; }
   // From when it counts as carried, or else Instant::max(). A refusal may come from a firewall, so
   // it counts as agreeing only if the caller has other reasons to think so.
   Instant CarriedAt(bool with_refusals) const;

@@ -116,7 +116,8 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
     campaign_began_ = now;
     const Member leader = node_.shared.self.may_lead ? node_.shared.self : Member{};
     campaign_.emplace(*storage_.store, storage_.cluster, node_.roots, tailer_, leader.name,
-                      leader.peer_address, std::bind_front(&Dismissal::Await, &dismissal_));
+                      leader.peer_address,
+                      std::bind_front(&Dismissal::BehindClosedGate, &dismissal_));
   }
   Status done = kOk;
   if (campaign_) done = co_await GoOn(*campaign_);
@@ -135,7 +136,7 @@ Task<bool> Candidate::DismissBeforeClaim() {
   const LogPosition end = tailer_.next();
   const std::optional<Panel> panel = tailer_.last_panel();
   if (!panel) co_return true;
-  const bool dismissed = co_await dismissal_.Await(*panel);
+  const bool dismissed = co_await dismissal_.BeforeClaim(*panel);
   co_return dismissed&& tailer_.next() == end;
 }
 

@@ -155,10 +155,14 @@ Instant Election::CarriedAt(const Tail& tail, const Circumstances& given) const 
   const Duration patience = ShortPatience(tail, given);
   const Duration silence = Elapsed(LastSign(tail), ballot_->began());
   if (silence < patience && !Died(tail)) return Instant::max();
+  // The refusals show only that this node has lost its links, if all others seem to be dead too, or
+  // the leader has written since they began.
+  const bool cut_off = ballot_->stands_alone() ||
+                       (link_lost_at_ != kLongAgo && tail.moved_at > link_lost_at_ + patience);
   // There is no good leader to spare, or it has clearly missed a heartbeat.
   const bool with_refusals =
-      !tail.has_leader() ||
-      (silence >= 2 * patience && Elapsed(tail.moved_at, ballot_->began()) >= patience * 3 / 2);
+      !tail.has_leader() || (!cut_off && silence >= 2 * patience &&
+                             Elapsed(tail.moved_at, ballot_->began()) >= patience * 3 / 2);
   return std::max({ballot_->CarriedAt(with_refusals), tail.lease.over_at(), awaits_rival_until_});
 }
 

@@ -16,6 +16,9 @@ Error Unknown(std::string_view why) {
                    "{}; the write may or may not commit. Send it again with its TOKEN", why);
 }
 
+// A leader with deputies outlasts that, and could only pile up refusals that it cannot log.
+bool LeaderHasStalled(const View& view) { return view.panel && view.LogHasStalled(Now()); }
+
 }  // namespace
 
 Error NoLeaderInTime() {
@@ -61,6 +64,11 @@ void Forwarder::SendFrom(uint64_t sequence) {
   if (!channel_) return;
   gate_.Release();
   const ViewPtr view = views_.Load();
+  sequence = std::min(sequence, std::exchange(withheld_from_, {}).value_or(sequence));
+  if (LeaderHasStalled(*view)) {
+    withheld_from_ = sequence;
+    return;
+  }
   const Instant now = Now();
   const ClusterTime time = view->EstimateTime(now);
   // A newer record may have made up for the delay of the last news, so it is not simply added.
@@ -140,7 +148,8 @@ Error Forwarder::TooLate(const WriteGate::Entry& unsent) const {
   }
   const ViewPtr view = views_.Load();
   // A link can stay up though the leader cannot hear this node, or has lost the store.
-  const bool in_touch = Now() < view->freshness.vouched_at + kOutOfTouchTime;
+  const bool in_touch =
+      Now() < view->freshness.vouched_at + kOutOfTouchTime && !LeaderHasStalled(*view);
   if (channel_ && connected_at_ <= unsent.submitted_at && in_touch) {
     return {ErrorCode::kOverloaded,
             "the leader was too busy to be sent the write in time; nothing was applied. Send it "

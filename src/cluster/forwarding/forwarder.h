@@ -63,6 +63,7 @@ class Forwarder {
   uint64_t last_sequence_ = 0;
   PendingMap pending_;
   Channel channel_;
+  std::optional<uint64_t> withheld_from_;  // A sequence, while the log has stalled.
   Instant connected_at_;
   uint64_t connections_ = 0;
   Signal submitted_;

@@ -6,9 +6,7 @@ namespace varve {
 
 Task<Status> Gate::Look() {
   if (!deputies_.sitting()) co_return co_await LookInStore();
-  const auto vouch = [self = shared_from_this()] {
-    return self->deputies_.VouchOr(std::bind_front(&Gate::LookInStore, self.get()));
-  };
+  const auto vouch = [self = shared_from_this()] { return self->deputies_.Look(); };
   Executor& proofs = *shared_.environment.proofs;
   if (&Executor::Current() == &proofs) co_return co_await vouch();
   co_return co_await RunOn(proofs, vouch);

@@ -1,6 +1,7 @@
 #include "cluster/leading/prover.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
 #include "cluster/leading/proof_desk.h"
@@ -10,6 +11,7 @@ namespace {
 
 // A leader with deputies looks this often, even if it can write no record.
 constexpr Duration kDeputiesInterval = 50ms;
+constexpr Duration kWarningInterval = 10s;
 
 Task<Done> ServeUntil(Promise<Done> ended, NodeShared& shared, std::shared_ptr<Gate> gate,
                       std::shared_ptr<const DueWrites> due_writes, Promise<Error> deposed) {
@@ -51,10 +53,22 @@ Task<> Prover::RunDeputies(Promise<Done> ended) {
   std::ignore = RunOn(*node_.shared.environment.proofs,
                       [gate = gate_, ended] { return gate->deputies().RunUntil(ended); });
   for (;; co_await Sleep(kDeputiesInterval)) {
-    if (!gate_->deputies().sitting()) continue;
+    // A candidate may dismiss the panel, and then find that the store takes no claim.
+    if (!gate_->deputies().sitting() && !gate_->deputies().dismissed()) continue;
     const Status open = co_await Within(Now() + 4 * kDeputiesInterval, ProveBy(&Gate::Look));
+    if (open.ok()) OnVouched();
     if (open.Is(ErrorCode::kExists)) sequencer_.OnDeposed(open.error());
   }
+}
+
+void Prover::OnVouched() {
+  sequencer_.OnVouched();
+  const View& view = node_.replica.view();
+  if (!view.LogHasStalled(Now()) || Now() < warned_at_ + kWarningInterval) return;
+  warned_at_ = Now();
+  spdlog::warn(
+      "the store has taken no record for {:.0f} s, so writes fail. Fresh reads go on for now",
+      Elapsed(view.applied_by, Now()) / 1.0s);
 }
 
 Task<> Prover::RunDesk() {
@@ -68,7 +82,6 @@ Task<> Prover::RunDesk() {
 Task<Status> Prover::ProveBy(Task<Status> (Gate::*look)()) {
   const Instant sent_at = Now();
   CO_RETURN_IF_ERROR(co_await std::invoke(look, gate_));
-  if (gate_->deputies().vouched_at() >= sent_at) sequencer_.OnVouched();
   Freezes& freezes = node_.shared.freezes;
   freezes.CheckHostClock();
   const Instant frozen_at = freezes.long_noticed_at();

@@ -28,12 +28,14 @@ class Prover {
   Task<Status> ProveBy(Task<Status> (Gate::*look)());
   Task<> RunDesk();
   Task<> RunDeputies(Promise<Done> ended);
+  void OnVouched();
 
   NodeContext& node_;
   Sequencer& sequencer_;
   const std::shared_ptr<Gate> gate_;
   const std::shared_ptr<const DueWrites> due_writes_;
   Instant frozen_at_ = Now();  // The sequencer knows of any long freeze before this.
+  Instant warned_at_ = kLongAgo;
   Promise<Done> ended_;
   std::optional<Promise<Done>> deputies_ended_;  // Once the cluster has asked for some.
   TaskScope tasks_;

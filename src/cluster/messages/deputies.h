@@ -30,8 +30,10 @@ struct DeputyAnswer {
   bool yes = false;
   ProcessId process = 0;
   OptionalFields optional_fields;
-  // How long the process has served, by its own monotonic clock (D5).
+  // How long the process has served, by its own clock, with the freezes that it knows of (D5).
   Duration age{};
+  // In place of a yes to DismissPanel: it has a member's disk, or an image of that (D4).
+  bool probably = false;
 };
 
 }  // namespace varve

@@ -3,6 +3,7 @@
 
 #include "base/envelope.h"
 #include "cluster/takeover.h"
+#include "log/deputation.h"
 #include "tests/scenarios/captured_log.h"
 #include "tests/scenarios/deputies/stories.h"
 
@@ -147,6 +148,28 @@ TEST_F(Dismissing, OneDiskThatComesBackIsEnoughEvenIfItsNodeMayNotLead) {
   cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", 3s);
 }
 
+TEST_F(Dismissing, ARebootOfEverythingNeedsOnlyTime) {
+  const size_t claims = cluster_.store().Names("epochs/").size();
+  std::ranges::for_each(cluster_.nodes(), &TestNode::Kill);
+  for (TestNode& node : cluster_.nodes()) {
+    node.BootFromDiskOf(node);
+    node.Start();
+  }
+  cluster_.RunFor(kTimeToOutwait + 4s);
+  EXPECT_EQ(other().Get("k"), "old");
+  EXPECT_LE(cluster_.store().Names("epochs/").size(), claims + 2 * cluster_.nodes().size());
+}
+
+TEST_F(Dismissing, AnImageOfALiveMembersDiskAllowsNoStaleRead) {
+  CutThePanelOff();
+  other().Kill();
+  other().BootFromDiskOf(deputy(0));
+  other().Start();
+  cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", kTimeToOutwait + 4s);
+  other().Put("k", "new");
+  for (TestNode* member : seated_) EXPECT_EQ(member->Get("k"), "LAGGING");
+}
+
 TEST_F(Dismissing, ANameThatIsReusedIsNotEnough) {
   for (TestNode* member : seated_) member->Kill();
   for (TestNode* member : seated_) {
@@ -182,6 +205,30 @@ TEST_F(Dismissing, AMistakenTakeoverAllowsNoStaleRead) {
   CutThePanelOff();
   TakeOverAndWrite();
   for (TestNode* member : seated_) EXPECT_EQ(member->Get("k"), "LAGGING");
+}
+
+TEST_F(Dismissing, AMistakenTakeoverAllowsNoStaleReadAfterThePanelsLinksWereReset) {
+  CutThePanelOff();
+  Executor::Current().PostAt(Now() + 20s,
+                             [this] { cluster_.network().BreakLinks(leader().name()); });
+  TakeOverAndWrite();
+  EXPECT_EQ(leader().Get("k"), "LAGGING");
+}
+
+TEST_F(Dismissing, AMistakenTakeoverAllowsNoStaleReadIfOneDeputyHasAHostClock) {
+  for (TestNode* node : others_) {
+    node->options().host_clock = true;
+    node->Restart();
+  }
+  TestNode& replaced = deputy(0);
+  replaced.Kill();
+  AwaitPanel();
+  replaced.Restart();
+  CutThePanelOff();
+  std::ranges::for_each(seated_, &TestNode::FreezeWithClock);
+  TakeOverAndWrite();
+  std::ranges::for_each(seated_, &TestNode::Thaw);
+  EXPECT_EQ(leader().Get("k"), "LAGGING");
 }
 
 TEST_F(Dismissing, AMistakenTakeoverAllowsNoStaleReadOnALeaderWhoseClockStood) {

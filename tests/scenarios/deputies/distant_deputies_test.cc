@@ -1,6 +1,4 @@
 // Deputies that are so far away that each of their answers is late.
-#include <gtest/gtest-spi.h>
-
 #include "tests/scenarios/crowd.h"
 #include "tests/scenarios/deputies/stories.h"
 
@@ -10,7 +8,7 @@ namespace {
 using DistantDeputies = DeputiesTest;
 
 // The simulated store queues nothing. On S3 the excess piles up ahead of the log's own looks.
-TEST_F(DistantDeputies, OpenBugCauseMoreLooksThanS3CanServe) {
+TEST_F(DistantDeputies, CauseNoMoreLooksThanS3CanServe) {
   constexpr Duration kRequest = 30ms;
   constexpr uint64_t kServedInASecond = 32 * 1s / kRequest;
   SetStoreLatency(cluster_, kRequest);
@@ -21,7 +19,7 @@ TEST_F(DistantDeputies, OpenBugCauseMoreLooksThanS3CanServe) {
     cluster_.RunFor(250us);
   }
   const uint64_t looks = cluster_.store().requests(StoreOp::kGet) - before;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(looks, kServedInASecond), "looks");
+  EXPECT_LE(looks, kServedInASecond);
 }
 
 }  // namespace

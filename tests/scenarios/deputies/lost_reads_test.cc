@@ -1,6 +1,5 @@
 // Faults of the store that fresh reads should outlast, since the whole panel stays up.
-#include <gtest/gtest-spi.h>
-
+#include "tests/scenarios/captured_log.h"
 #include "tests/scenarios/deputies/stories.h"
 
 namespace varve::sim {
@@ -11,28 +10,33 @@ class SoundPanel : public DeputiesTest {
  protected:
   SoundPanel() { cluster_.RunFor(3s); }
 
-  void ExpectReadsToHaveStopped() {
-    const std::string fresh = leader().Get("k");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fresh, "old"), "LAGGING");
+  void ExpectReadsToGoOn() {
+    for (TestNode& node : cluster_.nodes()) EXPECT_EQ(node.Get("k"), "old") << node.name();
   }
 };
 
-TEST_F(SoundPanel, OpenBugStopsReadsInAStallOnceADeputysLinkIsReset) {
+TEST_F(SoundPanel, OutlastsTheResetOfALinkInAStall) {
   cluster_.store().SetStalled(true);
   cluster_.RunFor(2s);
   ASSERT_EQ(leader().Get("k"), "old");
   cluster_.network().BreakLinks(deputy(0).name());
   cluster_.RunFor(12s);
-  ExpectReadsToHaveStopped();
+  ExpectReadsToGoOn();
 }
 
-TEST_F(SoundPanel, OpenBugIsDismissedInAStoreWithNoRoom) {
+TEST_F(SoundPanel, OutlastsAStoreWithNoRoom) {
   cluster_.store().SetCapacity(0);
   cluster_.RunFor(22s);
-  ExpectReadsToHaveStopped();
+  ExpectReadsToGoOn();
 }
 
-TEST_F(SoundPanel, OpenBugStopsReadsInAStallOnceRefusalsPileUp) {
+TEST_F(SoundPanel, LogsThatTheStoreHasStalled) {
+  cluster_.store().SetStalled(true);
+  EXPECT_THAT(CaptureLog([this] { cluster_.RunFor(8s); }),
+              testing::HasSubstr("the store has taken no record"));
+}
+
+TEST_F(SoundPanel, OutlastsAFloodOfWritesInAStall) {
   cluster_.store().SetStalled(true);
   std::deque<TestClient> writers;
   while (writers.size() < 400) {
@@ -41,7 +45,7 @@ TEST_F(SoundPanel, OpenBugStopsReadsInAStallOnceRefusalsPileUp) {
     cluster_.RunFor(50ms);
   }
   cluster_.RunFor(4s);
-  ExpectReadsToHaveStopped();
+  ExpectReadsToGoOn();
 }
 
 }  // namespace

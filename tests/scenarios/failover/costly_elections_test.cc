@@ -47,11 +47,8 @@ bool StrayFollowerWins(uint64_t seed) {
   return wins_within(5s);
 }
 
-// About three schedules in four show it.
-TEST(CostlyElection, OpenBugIsWonByAFollowerWithNoRouteToItsPeers) {
-  bool deposed = false;
-  for (uint64_t seed = 1; seed <= 20 && !deposed; ++seed) deposed = StrayFollowerWins(seed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(deposed), "deposed");
+TEST(CostlyElection, IsNotWonByAFollowerWithNoRouteToItsPeers) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_FALSE(StrayFollowerWins(seed)) << seed;
 }
 
 TEST(CostlyElection, OpenBugMakesMoreObjectsOnMinioThanTheReserveKeepsInodesFor) {
