@@ -28,6 +28,7 @@ struct NodeOptions {
   bool host_clock = false;
   // As --trust-clock. Stories can then count on leases. Drawn plans turn it off.
   bool trust_clock = true;
+  bool trust_host_clock = true;
   // Whether it checks each second that the store has its id and its records, as a real process
   // does. No simulated store loses either, so a node that thinks so fails the run.
   bool watches_store = false;

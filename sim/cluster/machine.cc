@@ -136,6 +136,7 @@ void Machine::Start() {
           .ledger = run.ledger.get(),
           .host_clock = options_.host_clock ? host_clock : HostClock(),
           .trust_clock = options_.trust_clock,
+          .trust_host_clock = options_.trust_host_clock,
           .store_answers = [&run] { return run.watch->answers(); },
           .on_light_work = [this,
                             &run](bool light) { process_->RideOn(light ? run.serving : nullptr); },

@@ -62,6 +62,8 @@ void AddCommonServeOptions(CLI::App& command, ServeOptions& options) {
   FromEnvironment(
       command.add_flag("--trust-clock", options.trust_clock,
                        "This machine is never frozen with its clock: save reads a round trip"));
+  FromEnvironment(command.add_flag("--trust-host-clock", options.trust_host_clock,
+                                   "The same of its hypervisor, whose clock it reads"));
   add("--log-level", options.log_level, "The least that is logged")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
       ->type_name("LEVEL");

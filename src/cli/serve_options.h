@@ -30,6 +30,7 @@ struct ServeOptions {
   // stop with it, and its reads would then be stale. Turn it on where CLOCK_BOOTTIME counts every
   // freeze, as on bare metal. See journal/bugs/frozen-clock-stale-reads.md.
   bool trust_clock = false;
+  bool trust_host_clock = false;
   CacheOptions cache{.disk_bytes = 10 * kGiB};
   ServerOptions server;
   TlsOptions tls;

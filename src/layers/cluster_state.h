@@ -13,6 +13,7 @@
 #include "base/types.h"
 #include "layers/calendar.h"
 #include "layers/timeline.h"
+#include "store/place.h"
 
 namespace varve {
 
@@ -75,6 +76,12 @@ struct Reign {
   Timestamp after_ts;
 };
 
+// Where the leader of an epoch had its store.
+struct Residence {
+  int64_t epoch = 0;
+  StorePlace place;
+};
+
 inline constexpr size_t kReignsRemembered = 32;
 inline constexpr size_t kMostStandstills = 32;
 
@@ -102,6 +109,7 @@ struct ClusterState {
   Calendar calendar;
   // When no leader wrote the log, on the steady clock and oldest first. The retention skips them.
   std::vector<TimeSpan> standstills;
+  std::optional<Residence> residence;
 };
 
 // Whether a value from the store or from a peer is one that a node could have written. Sums and

@@ -4,6 +4,7 @@
 
 #include "base/types.h"
 #include "cache/cache.h"
+#include "store/place.h"
 #include "store/store.h"
 
 namespace varve {
@@ -58,6 +59,7 @@ struct Storage {
   std::atomic<uint64_t>* progress = nullptr;
   // If null, each page of a scan reads only for itself.
   ReadAheadPool* read_ahead = nullptr;
+  std::optional<StorePlace> place;
 
   void NoteProgress() const {
     if (progress != nullptr) ++*progress;

@@ -46,7 +46,7 @@ class NodeShared {
   const Tuning tuning;
   Instant started_at;  // Set with the first View.
   ViewCell views;
-  Freezes freezes{views, environment.host_clock, environment.trust_clock};
+  Freezes freezes{views, environment.host_clock, environment.trusted_clock()};
   ProofDemand proof_demand;
   ProofDemand date_demand;  // For KeepAgesDated.
   Oath oath{Executor::Current().Random()};

@@ -87,7 +87,7 @@ Task<> Follower::Run() {
     if (polled_at_ != kLongAgo) look_time_ = Elapsed(asked_at, Now());
     RefuseOtherStore();
     WatchLeader();
-    if (polled_at_ != kLongAgo) {
+    if (polled_at_ != kLongAgo && !MayBeOnACopy()) {
       const Status acted =
           co_await Within(Now() + kStoreTimeout + kRequestsToTakeOver * request_time(),
                           candidate_.Act(asked_at, request_time()));
@@ -121,16 +121,29 @@ void Follower::NoteLeadership() {
   if (const auto& successor = tailer_.tail().handover) node_.turns.Note(successor->name);
 }
 
+bool Follower::MayBeOnACopy() const {
+  const std::optional<Residence>& last = node_.replica.view().state->residence;
+  const std::optional<StorePlace>& place = node_.shared.environment.storage.place;
+  const Tail& tail = tailer_.tail();
+  return !node_.shares_store && !tail.handover && last && last->epoch == tail.last_writer &&
+         place && place->IsApartFrom(last->place);
+}
+
 void Follower::RefuseOtherStore() {
   // Short of the tail, this store's log may yet name another leader.
-  if (polled_at_ == kLongAgo || log_moved_ || !upstream_ || !upstream_->elsewhere()) return;
+  if (polled_at_ == kLongAgo || log_moved_ || !upstream_) return;
+  const View& view = node_.replica.view();
+  const Duration patience = LongestStandstill(view.state->settings.lease, look_time_);
+  const bool stands_still = polled_at_ > tailer_.tail().moved_at + patience;
+  if (!upstream_->elsewhere() && !(stands_still && MayBeOnACopy())) return;
   node_.retiring = true;
   node_.shared.environment.on_fatal(MakeError(
       ErrorCode::kInvalid,
       "the leader at {} uses another store, and one of the two is a copy. Give all nodes the same "
-      "--store, and stop them all to change it. To clone a cluster, use `varve backup` and `varve "
-      "restore`",
-      node_.replica.view().leadership->peer_address));
+      "--store, and stop them all before you move it. To clone a cluster, use `varve backup` and "
+      "`varve restore`. If the other store is given up for good, run `varve takeover "
+      "--store-has-moved` on this one",
+      view.leadership->peer_address));
 }
 
 Instant Follower::PollTime() const {
@@ -185,7 +198,7 @@ Task<Result<bool>> Follower::ReadStore() {
     REACHED("follower.fresh_from_store");
     replica.Prove({Proof::Source::kGrowingLog, tailer_.fresh_at(), replica.applied_slot(), date});
   }
-  if (*found == Tailer::Found::kTail && tailer_.tail_is_proved()) {
+  if (*found == Tailer::Found::kTail && tailer_.tail_is_proved() && !MayBeOnACopy()) {
     replica.Prove({Proof::Source::kStore, asked_at, tailer_.last_batch(), date});
   }
   co_return *found == Tailer::Found::kTail;

@@ -31,6 +31,8 @@ class Follower : public Role {
   // Dials a new leader, and notes whose turn it is.
   void NoteLeadership();
   void NoteEndOfLog(Instant asked_at);
+  // The log's last writer never handed over, and had its store in another place.
+  bool MayBeOnACopy() const;
   // Stops the node if its leader has turned out to use another store (O5).
   void RefuseOtherStore();
   void Report(const Error& error);

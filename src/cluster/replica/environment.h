@@ -13,6 +13,11 @@ namespace varve {
 
 // All that a node touches outside itself. In the simulator the executors may be one and the same.
 struct NodeEnvironment {
+  TrustedClock trusted_clock() const {
+    if (trust_clock) return TrustedClock::kOwn;
+    return trust_host_clock ? TrustedClock::kHosts : TrustedClock::kNone;
+  }
+
   Storage storage;
   Transport* transport = nullptr;
   // Runs the log, replication and elections, and owns the transport.
@@ -30,6 +35,8 @@ struct NodeEnvironment {
   HostClock host_clock;      // May be null.
   // The operator says that the monotonic clock runs on while the machine is frozen.
   bool trust_clock = false;
+  // The same of `host_clock`, which stops if the host is itself a guest that is frozen.
+  bool trust_host_clock = false;
   // Called on `protocol`. A follower that is pushed the log would not notice the store's loss.
   std::function<bool()> store_answers = [] { return true; };
   // Called on `protocol`, to say whether all that it has to do is apply records as they are pushed.

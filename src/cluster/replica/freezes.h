@@ -12,19 +12,25 @@ namespace varve {
 // Reads a clock that runs on while this machine is frozen: its hypervisor's. It may fail.
 using HostClock = std::function<std::optional<Timestamp>()>;
 
+// The clock of which the operator says that it runs on through any freeze.
+enum class TrustedClock : uint8_t { kNone, kHosts, kOwn };
+
 // Notices that the machine has stood still together with its monotonic clock, as a virtual machine
 // can, and has the node act as after any pause (F10): what it knew of the leader is that much
 // older, and after a long freeze the writes that it holds are too stale to send. Each effect only
 // makes the node more careful, so a false alarm is safe. Any thread may call.
 class Freezes {
  public:
-  // `host_clock` may be null.
-  Freezes(ViewCell& views, HostClock host_clock, bool trust_clock = false)
-      : views_(views), host_clock_(std::move(host_clock)), trust_clock_(trust_clock) {}
+  // `host_clock` may be null. It shows freezes even if it is not trusted to show them all.
+  Freezes(ViewCell& views, HostClock host_clock, TrustedClock trusted = TrustedClock::kHosts)
+      : views_(views), host_clock_(std::move(host_clock)), trusted_(trusted) {}
 
   // Whether no freeze can go unnoticed, so that a read may rely on a lease or the lag
   // (F11).
-  bool counted() const { return trust_clock_ || (host_clock_ && !host_clock_failed_); }
+  bool counted() const {
+    return trusted_ == TrustedClock::kOwn ||
+           (trusted_ == TrustedClock::kHosts && host_clock_ && !host_clock_failed_);
+  }
 
   // Call after taking a request, before trusting the monotonic clock to answer it, and in between
   // often enough for drift to hide little.
@@ -68,7 +74,7 @@ class Freezes {
 
   ViewCell& views_;
   const HostClock host_clock_;
-  const bool trust_clock_;
+  const TrustedClock trusted_;
   std::atomic<bool> host_clock_failed_ = false;
   const Instant made_at_ = Now();
 

@@ -1,11 +1,13 @@
-"""Deputies vouch for fresh reads and commits in the store's place."""
+"""Deputies vouch for fresh reads in the store's place."""
 
 import shutil
+import subprocess
 import threading
 
 import pytest
 import redis
 from harness import STEADY_LEASE, varve, wait_until
+from images import on_image, with_image
 
 
 class Panel:
@@ -144,6 +146,39 @@ def test_only_an_operator_takes_over_from_a_panel_that_is_gone(cluster):
     assert panel.leader.name in varve("takeover", "--store", cluster.store).stdout
     wait_for_value(stranger, b"old")
     assert panel.others[0].call("SET", "k", "new")
+
+
+def test_an_image_of_a_live_members_disk_allows_no_stale_read(
+    start_cluster, proxy, proxied_store, tmp_path
+):
+    disk, image, point = (tmp_path / name for name in ("disk", "image", "point"))
+    subprocess.run(["mkfs.ext4", "-q", "-I", "256", disk, "64M"], check=True)
+    on_image(disk, point, "--version")
+    cluster = start_cluster(1, store=proxied_store)
+    cache = {"cache_dir": point / "cache", "cache_disk": "16MiB"}
+    cluster.add_node(prefix=with_image(disk, point), **cache)
+    cluster.leader().call("CONFIG", "SET", "deputies", 1)
+    panel = Panel(cluster)
+    panel.leader.call("SET", "k", "old")
+    for node in panel.members:
+        node.pause()
+    shutil.copy(disk, image)
+    stranger = cluster.add_node(wait=False, prefix=with_image(image, point), **cache)
+    wait_until(lambda: "leads epoch" in stranger.log(), "a new leader", timeout=120)
+    stranger.wait_until_ready()
+    wait_until(lambda: stranger.call("SET", "k", "new"), "a write")
+    stranger.kill()
+
+    store_is_back = threading.Event()
+    proxy.intercept = lambda *_: store_is_back.wait() and None
+    try:
+        for node in panel.members:
+            node.resume()
+        with pytest.raises(redis.ResponseError, match="LAGGING"):
+            panel.leader.client().get("k")
+    finally:
+        store_is_back.set()
+    wait_for_value(panel.leader, b"new")
 
 
 def test_a_cluster_without_deputies_needs_no_takeover(start_cluster):

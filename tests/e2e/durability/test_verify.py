@@ -23,6 +23,7 @@ def sound_store(tmp_path_factory):
         node.call("PUT", "logged", values.randbytes(100_000))
         for key in range(20):
             node.call("PUT", key, "value")
+        node.stop()
     return store
 
 

@@ -65,10 +65,10 @@ class Dismissing : public DeputiesTest {
     other().Put("k", "new");
   }
 
-  Result<std::optional<Panel>> RunTakeOver() {
+  Result<std::optional<Panel>> RunTakeOver(Assurances given = {}) {
     const std::unique_ptr<Store> store = cluster_.store().Connect(cluster_.outside());
     TaskScope scope;
-    return Pending(cluster_, Start(scope, TakeOver(*store, cluster_.cluster_id()))).get();
+    return Pending(cluster_, Start(scope, TakeOver(*store, cluster_.cluster_id(), given))).get();
   }
 };
 
@@ -275,6 +275,18 @@ TEST_F(Dismissing, ATakeoverRefusesALaterFormat) {
   const std::string name = ManifestName(manifest.ref);
   cluster_.store().Write(name, Seal(cluster_.cluster_id(), name, manifest));
   EXPECT_EQ(Outcome(RunTakeOver()), "ERR");
+}
+
+TEST_F(Dismissing, ATakeoverDoesNotTryToOutwaitAPanelThatNeverLapses) {
+  std::ranges::for_each(cluster_.nodes(), &TestNode::Kill);
+  cluster_.RunFor(1s);
+  const std::string name = cluster_.store().Names("log/").back();
+  Record last =
+      *UnsealRecord(cluster_.cluster_id(), *ParseRecordName(name), *cluster_.store().Read(name));
+  last.panel->lapses_after.reset();
+  cluster_.store().Write(name, SealRecord(cluster_.cluster_id(), last));
+  EXPECT_EQ(Outcome(RunTakeOver()), "ERR");
+  EXPECT_EQ(Outcome(RunTakeOver({.panel_is_dead = true})), "OK");
 }
 
 TEST_F(Dismissing, ATakeoverOutlastsAFailedRequest) {
