@@ -1,8 +1,8 @@
 # A nearly full store keeps its reserve from a purge
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: a spell of `FULL` in which a job ran lasts until the next flush and step fit beside the reserve, and the leader writes that much more filler to find out
 
 **Found by** a model-made test of stores under strain.
 
@@ -10,6 +10,10 @@ Cost: none yet
 
 **Cause.** `Reserve::BeginJob` releases room only while the store counts as full. It first waits for a measurement, which finds the room that the failed job gave back, and ends the spell. So the same step meets the same shortage.
 
-No fix has been tried.
+**Fix.** Once a job has failed or run in a full store, the store has room again only when the jobs that are due would fit beside the reserve. Until then they borrow from it.
 
-**Test.** `DeletedRows.OpenBugFailToBePurgedBesideAWholeReserve`. It shows the repeated failures. In a store so small the purge mostly gets through within a minute.
+**Rejected, on paper.** Lending to a job while writes go on would let the writers take the reserve. Lending only to the one try after a failure would still bring a spell for each step.
+
+**The same cause** explains a `FULL` that came just after the leader had said that there was room: a job that had waited for the measurement began at once, unaided, and took the little that was spare. That is inferred, since the logs of those runs were lost.
+
+**Test.** `DeletedRows.ArePurgedWithTheReservesRoom` had 11 spells and 10 failed jobs, and now has one of each.

@@ -1,8 +1,8 @@
 # A store that a quick load filled stays full
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: a burst of large values raises the budget of background writes at once
 
 **Found by** a model-made test of stores under strain.
 
@@ -10,6 +10,8 @@ Cost: none yet
 
 **Cause.** Commits do not wait for the part of the reserve that compaction needs, so the store fills before that part exists. A drain is sized by the reserve that is wanted, and is no smaller after it has failed.
 
-No fix has been tried.
+**Fix.** The budget counts large values as they arrive, so the reserve keeps up. And each step is planned for the room that the reserve has measured, down to one blob or one table of each run. After a failure it plans for half.
 
-**Test.** `DeletedRows.OpenBugLeaveAStoreFullIfTheLoadOutranTheReserve`. A delay of bulk uploads stands for the pacing.
+**Attempts.** Sizing the step was not enough at first: a quarter of the log's share was always held back, which was all that there was. Now at most half of a short reserve is. Having commits wait for the step's share was rejected, since a restored cluster would refuse writes until it had uploaded hundreds of megabytes.
+
+**Test.** `DeletedRows.AreFreedThoughTheLoadOutranTheReserve`. A delay of bulk uploads stands for the pacing.

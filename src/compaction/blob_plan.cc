@@ -151,11 +151,11 @@ uint64_t DeadBytes(const BlobInfo& blob) {
   return blob.size - std::min(blob.size, blob.live_bytes + kBlobHeaderBytes);
 }
 
-std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning& tuning,
-                                   Room room) {
+std::vector<ObjectId> BlobsToDrain(const Tree& tree, const ClusterState& state,
+                                   const StorageTuning& tuning, Room room, uint64_t most_bytes) {
   Blobs candidates;
-  for (const BlobInfo& blob : manifest.tree.blobs) {
-    if (!blob.draining && blob.id.ticket <= manifest.cut.state.closed_blob_ticket) {
+  for (const BlobInfo& blob : tree.blobs) {
+    if (!blob.draining && blob.id.ticket <= state.closed_blob_ticket) {
       candidates.push_back(&blob);
     }
   }
@@ -165,26 +165,29 @@ std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning
                          [](const BlobInfo* blob) { return DeadBytes(*blob) > 0; });
     std::ranges::sort(chosen, std::greater(), DeadShare);
   } else {
-    ChooseEmptiest(candidates, manifest.tree, tuning, chosen);
-    ChooseCheapestSmall(candidates, manifest.tree, tuning, chosen);
+    ChooseEmptiest(candidates, tree, tuning, chosen);
+    ChooseCheapestSmall(candidates, tree, tuning, chosen);
   }
-  uint64_t left = room == Room::kAmple ? UINT64_MAX : DrainBytes(Extent::Of(manifest.tree), tuning);
+  const uint64_t most = room == Room::kAmple ? kAnyBytes : DrainBytes(Extent::Of(tree), tuning);
+  uint64_t moved = 0;
   std::vector<ObjectId> fitting;
   for (const BlobInfo* blob : chosen) {
-    if (blob->live_bytes > left) continue;
-    left -= blob->live_bytes;
+    if (moved + blob->live_bytes > std::min(most, fitting.empty() ? most_bytes : most_bytes / 2))
+      continue;
+    moved += blob->live_bytes;
     fitting.push_back(blob->id);
   }
   return fitting;
 }
 
 bool HasBlobTooLargeToDrain(const Manifest& manifest, const StorageTuning& tuning) {
-  return BlobsToDrain(manifest, tuning, Room::kScarce).empty() &&
-         !BlobsToDrain(manifest, tuning, Room::kAmple).empty();
+  return BlobsToDrain(manifest.tree, manifest.cut.state, tuning, Room::kScarce).empty() &&
+         !BlobsToDrain(manifest.tree, manifest.cut.state, tuning, Room::kAmple).empty();
 }
 
-bool StopDrainingIfTooMuch(const StorageTuning& tuning, Tree& tree) {
-  if (tree.blobs.totals().draining_live_bytes <= DrainBytes(Extent::Of(tree), tuning)) return false;
+bool StopDrainingIfTooMuch(const StorageTuning& tuning, uint64_t most_bytes, Tree& tree) {
+  const uint64_t most = std::min(most_bytes, DrainBytes(Extent::Of(tree), tuning));
+  if (tree.blobs.totals().draining_live_bytes <= most) return false;
   tree.blobs = tree.blobs.WithNoneDraining();
   return true;
 }

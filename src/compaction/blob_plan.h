@@ -24,15 +24,17 @@ uint64_t DeadBytes(const BlobInfo& blob);
 
 // The emptiest blobs, if dead values are a large share of all blobs, and the small ones that are
 // cheapest to repack, if those are too many. Only blobs whose ticket is closed are chosen (B2), and
-// none twice. A pass frees little before it ends, so without ample room it is kept to DrainBytes.
-std::vector<ObjectId> BlobsToDrain(const Manifest& manifest, const StorageTuning& tuning,
-                                   Room room);
+// none twice. A pass frees little before it ends, so without ample room it is kept to DrainBytes,
+// and to half of `most_bytes` or one blob that fits in them.
+std::vector<ObjectId> BlobsToDrain(const Tree& tree, const ClusterState& state,
+                                   const StorageTuning& tuning, Room room,
+                                   uint64_t most_bytes = kAnyBytes);
 
 // Whether a blob is worth draining, but only with ample room.
 bool HasBlobTooLargeToDrain(const Manifest& manifest, const StorageTuning& tuning);
 
-// Gives up a pass that has more than DrainBytes left to move, and says whether it did.
-bool StopDrainingIfTooMuch(const StorageTuning& tuning, Tree& tree);
+// Gives up a pass that has more left to move than DrainBytes or `most_bytes`. Says whether it did.
+bool StopDrainingIfTooMuch(const StorageTuning& tuning, uint64_t most_bytes, Tree& tree);
 
 // Marks these blobs, and the tables that may point to any draining blob.
 void StartDraining(const std::vector<ObjectId>& blobs, const StorageTuning& tuning, Tree& tree);

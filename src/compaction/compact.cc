@@ -5,6 +5,7 @@
 #include "compaction/blob_plan.h"
 #include "compaction/jobs.h"
 #include "compaction/merge_step.h"
+#include "compaction/new_samples.h"
 #include "compaction/purge_plan.h"
 #include "compaction/run_plan.h"
 #include "compaction/slice_plan.h"
@@ -20,14 +21,28 @@ auto IsExpired(const ClusterState& state) {
   return [&state](const TableInfo& table) { return TokensHaveExpired(table, state.token_horizon); };
 }
 
-// One pass over the due tables ends before the next begins.
-std::vector<ObjectId> BlobsToDrainNow(const Checkpoint& checkpoint, Room room) {
-  if (AnyTableIsDue(checkpoint.manifest().tree.row_runs)) return {};
-  return BlobsToDrain(checkpoint.manifest(), checkpoint.storage().tuning, room);
+StorageTuning TuningFor(const Checkpoint& checkpoint, Room room, uint64_t most_bytes = kAnyBytes) {
+  return Scaled(checkpoint.storage().tuning, Extent::Of(checkpoint.manifest().tree), room,
+                most_bytes);
 }
 
-StorageTuning TuningFor(const Checkpoint& checkpoint, Room room) {
-  return Scaled(checkpoint.storage().tuning, Extent::Of(checkpoint.manifest().tree), room);
+// In a measured room a job does only its own chore, so that no other can make it fail.
+bool MayDo(const Job& job, Chore chore) {
+  return chore == job.chore || job.most_bytes == kAnyBytes;
+}
+
+Status ChooseBlobs(const Job& job, Tree& tree, TreeEdit& edit) {
+  const StorageTuning& tuning = job.base->storage().tuning;
+  edit.stop_draining =
+      job.room != Room::kAmple && StopDrainingIfTooMuch(tuning, job.most_bytes, tree);
+  if (!MayDo(job, Chore::kDrain)) return kOk;
+  // One pass over the due tables ends before the next begins.
+  if (AnyTableIsDue(tree.row_runs) && !edit.stop_draining) return kOk;
+  edit.start_draining =
+      BlobsToDrain(tree, job.base->manifest().cut.state, tuning, job.room, job.most_bytes);
+  StartDraining(edit.start_draining, tuning, tree);
+  if (job.most_bytes == kAnyBytes || AnyTableIsDue(tree.row_runs)) return kOk;
+  return MakeError(ErrorCode::kFull, "no blob can be repacked in {} bytes", job.most_bytes);
 }
 
 // Takes the next step of one merge.
@@ -71,6 +86,7 @@ Task<Status> DoChore(const Job& job, Rewriter& rewriter, Tree& tree, TreeEdit& e
   const StorageTuning& tuning = rewriter.tuning();
   std::vector<Run>& runs = tree.row_runs;
   for (const Chore chore : {job.chore, Chore::kMerge, Chore::kDrain, Chore::kPurge}) {
+    if (!MayDo(job, chore)) continue;
     if (chore == Chore::kMerge) {
       if (const std::optional<Merge> merge = NextMerge(runs, tuning)) {
         co_return co_await Advance(base, rewriter, Space::kRows, runs, *merge);
@@ -80,7 +96,9 @@ Task<Status> DoChore(const Job& job, Rewriter& rewriter, Tree& tree, TreeEdit& e
         co_return co_await Drain(base, rewriter, {due, runs.end()});
       }
     } else if (const auto purge =
-                   NextPurge(tree, base.manifest().cut.state.horizon, tuning, job.room)) {
+                   NextPurge(tree, base.manifest().cut.state.horizon, tuning, job.room,
+                             job.most_bytes - std::min(job.most_bytes,
+                                                       tree.blobs.totals().draining_live_bytes))) {
       if (std::ranges::any_of(runs, &Run::merging)) REACHED("compaction.purged_amid_merge");
       co_return co_await Carry(base, rewriter, runs, *purge, edit);
     }
@@ -95,8 +113,10 @@ uint64_t BytesToDrain(const Checkpoint& checkpoint, Room room) {
     for (const TableInfo& table : run.tables) bytes += table.due ? table.size : 0;
   }
   if (bytes > 0) return bytes + tree.blobs.totals().draining_live_bytes;
-  for (const ObjectId id : BlobsToDrainNow(checkpoint, room))
+  const ClusterState& state = checkpoint.manifest().cut.state;
+  for (const ObjectId id : BlobsToDrain(tree, state, checkpoint.storage().tuning, room)) {
     bytes += tree.blobs.Find(id)->live_bytes;
+  }
   return bytes;
 }
 
@@ -114,7 +134,8 @@ Backlog BacklogOf(const Checkpoint& checkpoint, Room room) {
   backlog[Chore::kMerge] = BytesToMerge(tree.row_runs, tuning) +
                            BytesToMerge(tree.token_runs, tuning) +
                            (std::ranges::any_of(tree.token_runs, has_expired) ? 1 : 0);
-  if (const auto purge = NextPurge(tree, state.horizon, TuningFor(checkpoint, room), room)) {
+  if (const auto purge =
+          NextPurge(tree, state.horizon, TuningFor(checkpoint, room), room, kAnyBytes)) {
     backlog[Chore::kPurge] = purge->backlog_bytes;
   }
   backlog[Chore::kDrain] = BytesToDrain(checkpoint, room);
@@ -134,7 +155,7 @@ bool DrainHasStalled(const Checkpoint& checkpoint) {
 
 Task<Result<TreeEdit>> Compact(Job job) {
   const Manifest& base = job.base->manifest();
-  const StorageTuning tuning = TuningFor(*job.base, job.room);
+  const StorageTuning tuning = TuningFor(*job.base, job.room, job.most_bytes);
   Tree tree = base.tree;
   TreeEdit edit;
 
@@ -144,14 +165,13 @@ Task<Result<TreeEdit>> Compact(Job job) {
     }
   }
   RemoveEmptyRuns(tree.token_runs);
-  edit.stop_draining = job.room != Room::kAmple && StopDrainingIfTooMuch(tuning, tree);
-  edit.start_draining = BlobsToDrainNow(*job.base, job.room);
-  StartDraining(edit.start_draining, tuning, tree);
+  CO_RETURN_IF_ERROR(ChooseBlobs(job, tree, edit));
 
   Rewriter rewriter(job, tuning, tree.blobs.Draining());
   for (const Space space : kSpaces) SinkTables(tree.runs(space), tuning);
   CO_RETURN_IF_ERROR(co_await DoChore(job, rewriter, tree, edit));
-  if (const std::optional<Merge> merge = NextMerge(tree.token_runs, tuning)) {
+  if (const std::optional<Merge> merge = NextMerge(tree.token_runs, tuning);
+      merge && MayDo(job, Chore::kMerge)) {
     CO_RETURN_IF_ERROR(
         co_await Advance(*job.base, rewriter, Space::kTokens, tree.token_runs, *merge));
   }
@@ -161,6 +181,7 @@ Task<Result<TreeEdit>> Compact(Job job) {
     edit.runs(space) = {.replaced = base.tree.runs(space).size(), .replacements = std::move(runs)};
   }
   CO_ASSIGN_OR_RETURN(edit.blobs, co_await rewriter.Finish(written_bytes));
+  co_await CheckNewSamples(job.base->storage(), base.tree, rewriter.sample_keys(), edit);
   co_return edit;
 }
 

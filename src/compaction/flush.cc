@@ -19,22 +19,20 @@ Rewrite RowsOf(std::unique_ptr<RowCursor> cursor, Space space, const Tree& base,
   return {space, std::move(cursor), RowFilter(space, cut.state, !base.runs(space).empty())};
 }
 
-absl::flat_hash_set<uint64_t> HashesOfLiveSamples(const Tree& tree) {
+absl::flat_hash_set<uint64_t> HashesOfLiveSamples(const Job& job) {
   absl::flat_hash_set<uint64_t> hashes;
-  for (const Run& run : tree.row_runs) {
-    for (const TableInfo& table : run.tables) {
-      for (const RowSample& sample : table.samples) {
-        if (sample.dead_ts == Timestamp{}) hashes.insert(sample.key_hash);
-      }
-    }
-  }
+  for (const std::string& key : job.coming_sample_keys) hashes.insert(SampleHash(key));
+  ForEachSample(job.base->manifest().tree.row_runs,
+                [&](const TableInfo& /*table*/, const RowSample& sample) {
+                  if (sample.dead_ts == Timestamp{}) hashes.insert(sample.key_hash);
+                });
   return hashes;
 }
 
 Task<Result<TreeEdit>> WriteRuns(Job job, StorageTuning tuning, std::unique_ptr<RowCursor> new_rows,
                                  std::unique_ptr<RowCursor> new_tokens, Cut cut) {
   const Tree& base = job.base->manifest().tree;
-  const absl::flat_hash_set<uint64_t> sampled = HashesOfLiveSamples(base);
+  const absl::flat_hash_set<uint64_t> sampled = HashesOfLiveSamples(job);
   // A draining blob's ticket closed before the base's cut, so no row here points to one.
   Rewriter rewriter(job, tuning, {});
   TreeEdit edit;

@@ -37,7 +37,12 @@ struct Job {
   std::vector<Executor*> compressors;
   Lane upload_lane = Lane::kBulk;
   Room room = Room::kAmple;
-  // What a compaction is for. If that has no backlog, it does the first chore that has.
+  // What a compaction should write at most. If no step is so small, it tries the smallest.
+  uint64_t most_bytes = kAnyBytes;
+  // For a flush, the new samples of a compaction that has ended and is not yet in its base.
+  std::vector<std::string> coming_sample_keys;
+  // What a compaction is for. If that has no backlog, and there is no limit on its bytes, it does
+  // the first chore that has.
   Chore chore = Chore::kMerge;
   // The last such job failed, so reading its input again is no sign of progress.
   bool retry = false;

@@ -126,24 +126,29 @@ std::vector<Cell> CellsOf(std::span<const Run> runs, Timestamp horizon) {
   return cells;
 }
 
-std::optional<Slice> BestSlice(const std::vector<Cell>& cells, Goal goal, uint64_t most_bytes,
-                               const StorageTuning& tuning) {
+std::optional<Slice> BestSlice(const std::vector<Cell>& cells, Goal goal, uint64_t most_read,
+                               uint64_t most_written, const StorageTuning& tuning) {
   std::optional<Slice> best;
   double best_score = 0;
   for (size_t first = 0; first < cells.size(); ++first) {
     uint64_t bytes = cells[first].entering_bytes;
     double gain = 0;
+    double dead_rows = 0;
     double value_bytes = 0;
     for (size_t last = first; last < cells.size(); ++last) {
       bytes += cells[last].beginning_bytes;
-      if (bytes > most_bytes && last > first) break;
+      if (bytes > most_read && last > first) break;
+      dead_rows += cells[last].garbage.rows;
       gain += cells[last].garbage.rows + (goal.values ? cells[last].garbage.values : 0);
       value_bytes += cells[last].value_bytes;
       if (gain <= (goal.for_tables * static_cast<double>(bytes)) + (goal.for_values * value_bytes))
         continue;
+      const double room_left =
+          static_cast<double>(most_written) + dead_rows - static_cast<double>(bytes);
       // Each step also costs every node a pickup, which counts as one more table.
-      const double score = gain / static_cast<double>(bytes + tuning.table_bytes);
-      if (score <= best_score) continue;
+      const double score =
+          room_left < 0 ? room_left : gain / static_cast<double>(bytes + tuning.table_bytes);
+      if (best && score <= best_score) continue;
       best_score = score;
       best = {first == 0 ? "" : KeyAfter(cells[first - 1].last_key),
               std::string(cells[last].last_key)};
@@ -155,19 +160,19 @@ std::optional<Slice> BestSlice(const std::vector<Cell>& cells, Goal goal, uint64
 }  // namespace
 
 std::optional<Purge> NextPurge(const Tree& tree, Timestamp horizon, const StorageTuning& tuning,
-                               Room room) {
+                               Room room, uint64_t most_written) {
   const std::vector<Goal> goals = GoalsFor(tree, horizon, tuning, room);
   if (goals.empty()) return std::nullopt;
   const auto is_old = [&](const TableInfo& table) { return table.oldest_ts <= horizon; };
   const auto first = std::ranges::find_if(
       tree.row_runs, [&](const Run& run) { return std::ranges::any_of(run.tables, is_old); });
   const std::vector<Cell> cells = CellsOf({first, tree.row_runs.end()}, horizon);
-  const uint64_t most_bytes = tuning.step_bytes + Extent::Of(tree).largest_tables;
+  const uint64_t most_read = tuning.step_bytes + Extent::Of(tree).largest_tables;
   // A range is about a third dead when its turn comes, so twice its gain is written.
   const auto backlog =
       static_cast<uint64_t>(1 + (2 * std::ranges::max(goals, {}, &Goal::excess).excess));
   for (const Goal& goal : goals) {
-    if (std::optional<Slice> slice = BestSlice(cells, goal, most_bytes, tuning)) {
+    if (std::optional<Slice> slice = BestSlice(cells, goal, most_read, most_written, tuning)) {
       return Purge{static_cast<size_t>(first - tree.row_runs.begin()), *std::move(slice), backlog};
     }
   }

@@ -23,7 +23,8 @@ struct Purge {
 };
 
 // Unset if none is called for. It overlaps at most `step_bytes`, and one more table of each run.
+// It is expected to write at most `most_written` bytes, or else the least that any purge can.
 std::optional<Purge> NextPurge(const Tree& tree, Timestamp horizon, const StorageTuning& tuning,
-                               Room room);
+                               Room room, uint64_t most_written);
 
 }  // namespace varve

@@ -32,7 +32,9 @@ Task<Result<std::vector<TableInfo>>> Rewriter::Write(Rewrite rewrite) {
     }
   }
   CO_RETURN_IF_ERROR(co_await mover_.Release(writer));
-  co_return co_await writer.Finish();
+  Result<std::vector<TableInfo>> tables = co_await writer.Finish();
+  sample_keys_.merge(writer.sample_keys());
+  co_return tables;
 }
 
 Status Rewriter::Pass(const RowView& row, Rewrite& rewrite, RunWriter& writer) {

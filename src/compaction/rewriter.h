@@ -39,6 +39,7 @@ class Rewriter {
 
   const StorageTuning& tuning() const { return uploader_.storage().tuning; }
   BlobLedger& ledger() { return ledger_; }
+  const SampleKeys& sample_keys() const { return sample_keys_; }
 
   // Waits until all that was written is durable, and counts the tables' bytes.
   Task<Result<std::vector<BlobEdit>>> Finish(Counter& written_bytes);
@@ -54,6 +55,7 @@ class Rewriter {
   Uploader uploader_;
   BlobLedger ledger_;
   ValueMover mover_;
+  SampleKeys sample_keys_;
   RateLimit pace_{/*slack=*/30ms};  // It makes up for a get that it had to wait for.
 };
 

@@ -42,7 +42,7 @@ void Extent::Add(const Generation& generation, const StorageTuning& tuning) {
   largest_tables += std::min(sizes.flushed, Scaled(tuning, *this, Room::kAmple).table_bytes);
 }
 
-StorageTuning Scaled(StorageTuning tuning, const Extent& extent, Room room) {
+StorageTuning Scaled(StorageTuning tuning, const Extent& extent, Room room, uint64_t most_bytes) {
   const auto share = [&](uint64_t parts) {
     return std::max(extent.stored() / parts, kLeastTableBytes);
   };
@@ -51,6 +51,9 @@ StorageTuning Scaled(StorageTuning tuning, const Extent& extent, Room room) {
     tuning.step_bytes =
         std::min({tuning.step_bytes, share(kScarceStepsInTree), kMostScarceStepBytes});
   }
+  // The other half is for tokens and moved values.
+  const uint64_t fitting = (most_bytes - std::min(most_bytes, extent.largest_tables)) / 2;
+  tuning.step_bytes = std::clamp<uint64_t>(fitting, 1, tuning.step_bytes);
   return tuning;
 }
 

@@ -16,6 +16,9 @@ enum class Room : uint8_t {
   kShort,
 };
 
+// For room that has not been measured.
+inline constexpr uint64_t kAnyBytes = UINT64_MAX;
+
 // The sizes of a tree that decide what its jobs need, in bytes.
 struct Extent {
   static Extent Of(const Tree& tree);
@@ -34,8 +37,9 @@ struct Extent {
 };
 
 // The tuning for a job on such a tree. A step of compaction rewrites whole tables, so a small tree
-// gets small tables.
-StorageTuning Scaled(StorageTuning tuning, const Extent& extent, Room room);
+// gets small tables. Steps are sized to write at most `most_bytes`, down to one table of each run.
+StorageTuning Scaled(StorageTuning tuning, const Extent& extent, Room room,
+                     uint64_t most_bytes = kAnyBytes);
 
 // Without ample room, the most that one pass moves out of blobs, and that one step writes in all.
 uint64_t DrainBytes(const Extent& extent, const StorageTuning& tuning);

@@ -26,11 +26,12 @@ void RowSampler::Add(const RowView& row, uint64_t weight, Timestamp dead_ts) {
     std::ranges::pop_heap(highest_, std::greater(), &Candidate::priority);
     highest_.pop_back();
   }
-  highest_.push_back({priority, {SampleHash(row.key), row.ts, weight, dead_ts}});
+  highest_.push_back(
+      {priority, {SampleHash(row.key), row.ts, weight, dead_ts}, std::string(row.key)});
   std::ranges::push_heap(highest_, std::greater(), &Candidate::priority);
 }
 
-std::vector<RowSample> RowSampler::Take(const TableInfo& table) {
+std::vector<RowSample> RowSampler::Take(const TableInfo& table, SampleKeys& keys) {
   const size_t count = table.blob_bytes > kHeavyTableFactor * table.size ? kMostSamples : kSamples;
   std::ranges::sort(highest_, std::greater(), &Candidate::priority);
   // The best priority that lost is the weight that each light winner stands for.
@@ -40,6 +41,7 @@ std::vector<RowSample> RowSampler::Take(const TableInfo& table) {
   for (Candidate& winner : highest_) {
     winner.sample.weight = std::max(winner.sample.weight, static_cast<uint64_t>(least_weight));
     samples.push_back(winner.sample);
+    keys.emplace(winner.sample.key_hash, std::move(winner.key));
   }
   highest_.clear();
   return samples;

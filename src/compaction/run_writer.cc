@@ -139,7 +139,7 @@ Task<Status> RunWriter::Upload(Table& table) {
   info.newest_small_blob = table.notes.newest_small_blob;
   info.latest_deadline = table.notes.latest_deadline;
   info.due = table.notes.due;
-  info.samples = table.sampler.Take(info);
+  info.samples = table.sampler.Take(info, sample_keys_);
   return uploader_.Begin(ObjectKind::kTable, tables_.emplace_back(std::move(info)).id,
                          std::move(bytes));
 }

@@ -32,6 +32,7 @@ class RunWriter {
   uint64_t TakeBuiltBytes() { return std::exchange(built_bytes_, 0); }
   // The tables are durable only once the uploader has finished.
   Task<Result<std::vector<TableInfo>>> Finish();
+  SampleKeys& sample_keys() { return sample_keys_; }
 
  private:
   struct Table {
@@ -77,6 +78,7 @@ class RunWriter {
   size_t seams_ = 0;
   uint64_t built_bytes_ = 0;
   std::vector<TableInfo> tables_;
+  SampleKeys sample_keys_;
 };
 
 }  // namespace varve

@@ -1,22 +1,12 @@
 #include "compaction/tree_edit.h"
 
 #include <algorithm>
-#include <span>
 #include <utility>
 
 #include "base/invariant.h"
 
 namespace varve {
 namespace {
-
-template <typename Visit>
-void ForEachSample(std::span<Run> runs, Visit visit) {
-  for (Run& run : runs) {
-    for (TableInfo& table : run.tables) {
-      for (RowSample& sample : table.samples) visit(table, sample);
-    }
-  }
-}
 
 void EditRuns(const RunsEdit& edit, std::vector<Run>& runs) {
   INVARIANT_LE(edit.replaced, runs.size(), "only compaction removes runs");

@@ -9,6 +9,17 @@
 
 namespace varve {
 
+void ForEachSample(auto&& runs, auto visit) {
+  for (auto& run : runs) {
+    for (auto& table : run.tables) {
+      for (auto& sample : table.samples) visit(table, sample);
+    }
+  }
+}
+
+// When sampled keys were written, by their hashes.
+using Overwrites = absl::flat_hash_map<uint64_t, Timestamp>;
+
 // A flush adds a run on top. A compaction replaces all the runs that it saw, which are the oldest.
 struct RunsEdit {
   Run added;
@@ -31,8 +42,10 @@ struct TreeEdit {
   // Of all blobs, before those below start.
   bool stop_draining = false;
   std::vector<ObjectId> start_draining;
-  // When the flush first wrote each key that the base has a sample of, by the key's hash.
-  absl::flat_hash_map<uint64_t, Timestamp> overwritten;
+  // A flush's first write of each sampled key, or what a compaction found of its new samples.
+  Overwrites overwritten;
+  // Of the unmarked samples that a compaction drew, and that its base did not have.
+  std::vector<std::string> new_sample_keys;
 
   // The tables that a purge has left with no row that is dead at its horizon.
   absl::flat_hash_set<ObjectId> purged;

@@ -6,6 +6,7 @@
 
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "compaction/new_samples.h"
 
 namespace varve {
 namespace {
@@ -17,7 +18,6 @@ Counter failures("checkpoint_failures",
 constexpr Duration kPaceInterval = 100ms;
 
 Backoff RetryPauses() { return {50ms, 5s}; }
-Backoff FullPauses() { return {50ms, 5min}; }
 // Each try rewrites tables, and a value that is damaged for good fails them all.
 Backoff RedrainPauses() { return {2s, 24h}; }
 
@@ -25,8 +25,19 @@ Task<Result<TreeEdit>> StopStalledDrain(Job job) {
   co_return TreeEdit{.stop_draining = DrainHasStalled(*job.base)};
 }
 
-Task<Backlog> Assess(CheckpointPtr checkpoint, Room room) {
-  co_return BacklogOf(*checkpoint, room);
+struct Assessment {
+  Backlog backlog;
+  Backlog with_room;  // What is left of it once the store is not short of room.
+  Outlook outlook;
+};
+
+Task<Assessment> Assess(CheckpointPtr checkpoint, Room room, uint64_t room_bytes) {
+  const Manifest& manifest = checkpoint->manifest();
+  const Backlog backlog = BacklogOf(*checkpoint, room);
+  co_return Assessment{backlog,
+                       room == Room::kShort ? BacklogOf(*checkpoint, Room::kScarce) : backlog,
+                       {GarbageBytes(manifest.tree, manifest.cut.state),
+                        Extent::Of(manifest.tree).stored(), room_bytes}};
 }
 
 // `cut` may be null. No job with a ticket before `oldest_open` is still running.
@@ -93,8 +104,7 @@ Task<> Checkpointer::Begin() {
 
 Task<> Checkpointer::FlushLoop() {
   for (Backoff backoff = RetryPauses();;) {
-    while (views_.Load()->generations.size() == 1 ||
-           (CompactionIsBehind(*base_) && !compaction_failing_)) {
+    while (views_.Load()->generations.size() == 1 || MergesAreUrgent()) {
       co_await changed_.Wait();
     }
     ViewPtr view = views_.Load();
@@ -105,6 +115,7 @@ Task<> Checkpointer::FlushLoop() {
                      Job job) { return Flush(std::move(job), sealed, *cut); };
     view.reset();
     flushing_since_ = Now();
+    co_await options_.reserve->BeginJob(/*flush=*/true);
     const Status done = co_await RunJob(*options_.flush, std::move(flush), cut);
     flushing_since_.reset();
     if (done.ok()) {
@@ -117,46 +128,78 @@ Task<> Checkpointer::FlushLoop() {
 }
 
 Task<> Checkpointer::CompactLoop() {
-  Backoff full_backoff = FullPauses();
-  for (Backoff backoff = RetryPauses();;) {
+  Reserve& reserve = *options_.reserve;
+  const auto facts = [&] { return std::tuple(base_->id(), reserve.room(), reserve.step_room()); };
+  for (;;) {
     if (redrain_wanted_) {
       at_rest_ = false;
+      co_await reserve.BeginJob(/*flush=*/false);
       std::ignore = co_await RunJob(*options_.compaction, StopStalledDrain, nullptr);
       redrain_wanted_ = false;
       changed_.Notify();
       continue;
     }
     // Planning takes milliseconds on a large tree, and fresh reads wait for this thread.
-    const std::pair assessed(base_->id(), options_.reserve->room());
-    auto assessing = RunOn(*options_.compaction, std::bind_front(Assess, base_, assessed.second));
-    const Backlog backlog = co_await assessing;
-    budget_.SetBacklog(backlog);
-    at_rest_ = backlog.empty();
-    if (at_rest_) {
-      while (!redrain_wanted_ && assessed == std::pair(base_->id(), options_.reserve->room())) {
-        co_await changed_.Wait();
-      }
+    const auto assessed = facts();
+    auto assessing = RunOn(*options_.compaction,
+                           std::bind_front(Assess, base_, reserve.room(), reserve.step_room()));
+    const Assessment found = co_await assessing;
+    at_rest_ = found.backlog.empty();
+    setbacks_.Review(found.outlook);
+
+    Backlog ready = found.backlog;
+    Instant retry_at = Instant::max();
+    for (const Chore chore : kChores) {
+      if (ready[chore] == 0 || setbacks_.retry_at(chore) <= Now()) continue;
+      ready[chore] = 0;
+      retry_at = std::min(retry_at, setbacks_.retry_at(chore));
+    }
+    ForecastStep(found.backlog, found.with_room);
+    budget_.SetBacklog(ready);
+    if (!ready.empty()) {
+      const bool urgent = ready[Chore::kMerge] > 0 && MergesAreUrgent();
+      co_await TakeStep(urgent ? Chore::kMerge : budget_.Next(), found.outlook);
       continue;
     }
-    const Chore chore = CompactionIsBehind(*base_) ? Chore::kMerge : budget_.Next();
-    Work step = [chore](Job job) {
-      job.chore = chore;
-      return Compact(std::move(job));
-    };
-    const Instant began = Now();
-    const Status done = co_await RunJob(*options_.compaction, std::move(step), nullptr);
-    budget_.Charge(chore, Elapsed(began, Now()));
-    // A damaged table may stop compaction for good, but must not stop writes.
-    compaction_failing_ = !done.ok();
-    if (done.ok()) {
-      full_backoff = FullPauses();
-      backoff = RetryPauses();
-    } else {
-      Report("a compaction", done.error());
-      changed_.Notify();
-      // Each try in a full store costs a checkpoint and a root, so those are spaced further.
-      co_await (done.Is(ErrorCode::kFull) ? full_backoff : backoff).Wait();
+    budget_.SetBacklog(found.backlog);
+    while (!redrain_wanted_ && assessed == facts() && Now() < retry_at) {
+      co_await (at_rest_ ? changed_.Wait() : changed_.Wait().OrAt(retry_at, {}));
     }
+  }
+}
+
+bool Checkpointer::MergesAreUrgent() const {
+  // A damaged table may stop merges for good, but must not stop writes.
+  return CompactionIsBehind(*base_) && !setbacks_.failing(Chore::kMerge) &&
+         !options_.reserve->full();
+}
+
+void Checkpointer::ForecastStep(const Backlog& backlog, const Backlog& with_room) {
+  options_.reserve->ExpectStep(std::ranges::any_of(kChores, [&](Chore chore) {
+    if (!setbacks_.failing(chore)) return with_room[chore] > 0;
+    return setbacks_.lacks_room(chore) && backlog[chore] > 0;
+  }));
+}
+
+Task<> Checkpointer::TakeStep(Chore chore, Outlook outlook) {
+  const Instant began = Now();
+  co_await options_.reserve->BeginJob(/*flush=*/false);
+  outlook.room_bytes = options_.reserve->step_room();
+  Work step = [chore, retry = setbacks_.failing(chore),
+               most_bytes = setbacks_.PlannedBytes(chore, outlook.room_bytes)](Job job) {
+    job.chore = chore;
+    job.retry = retry;
+    job.most_bytes = most_bytes;
+    return Compact(std::move(job));
+  };
+  const Status done = co_await RunJob(*options_.compaction, std::move(step), nullptr);
+  budget_.Charge(chore, Elapsed(began, Now()));
+  if (done.ok()) {
+    setbacks_.OnSuccess(chore);
+  } else {
+    setbacks_.OnFailure(chore, done.Is(ErrorCode::kFull), outlook, Now());
+    Report("a compaction", done.error());
+    changed_.Notify();
   }
 }
 
@@ -175,7 +218,6 @@ Task<> Checkpointer::RedrainLoop() {
 
 Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr<const Cut> cut) {
   Reserve& reserve = *options_.reserve;
-  co_await reserve.BeginJob(/*flush=*/cut != nullptr);
   const Timestamp began = views_.Load()->applied_ts();
   const auto ticket = open_tickets_.insert(began);
   Job job{.base = base_,
@@ -184,7 +226,7 @@ Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr
           .bytes_per_second = bytes_per_second_,
           .room = reserve.room()};
   if (!cut) job.upload_lane = Lane::kCompaction;
-  job.retry = compaction_failing_;
+  if (coming_ != nullptr) job.coming_sample_keys = coming_->new_sample_keys;
   if (fill_bytes_per_second_ > static_cast<double>(options_.tuning->hurry_bytes_per_second)) {
     REACHED("checkpoint.job_hurried");
     job.compressors = options_.compressors;
@@ -192,20 +234,47 @@ Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr
   Result<TreeEdit> edit = co_await RunOn(
       executor, [work = std::move(work), job = std::move(job)] { return work(job); });
   if (edit.ok()) {
+    if (!cut) {
+      coming_ = &*edit;
+      co_await CatchUpSamples(*edit);
+    } else if (coming_ != nullptr) {
+      coming_->overwritten.insert(edit->overwritten.begin(), edit->overwritten.end());
+    }
     PAUSE_POINT("checkpoint.flushed");
     while (publishing_) co_await changed_.Wait();
   }
   open_tickets_.erase(ticket);
   if (edit.ok()) {
     if (cut) blob_bytes_per_second_ = BlobBytesPerSecond(*edit, cut->time.ts - base_->cut_ts());
-    co_await Commit(std::exchange(*edit, {}), cut);
+    TreeEdit committed = std::exchange(*edit, {.new_sample_keys = edit->new_sample_keys});
+    co_await Commit(std::move(committed), cut);
+    if (!cut) coming_ = nullptr;
   } else if (edit.Is(ErrorCode::kFull)) {
     reserve.SetFull(true);
+    if (!cut) reserve.ExpectStep(true);
     co_await Abandon(began);
   }
   reserve.EndJob(base_->id());
   CO_RETURN_IF_ERROR(edit);
   co_return kOk;
+}
+
+Task<> Checkpointer::CatchUpSamples(TreeEdit& edit) {
+  ViewPtr view = views_.Load();
+  for (const std::string& key : edit.new_sample_keys) {
+    if (const std::optional<RowView> row = view->FindInIngest(Space::kRows, key, {})) {
+      edit.overwritten.emplace(SampleHash(key), row->ts);
+    }
+  }
+  const std::vector<Run>& runs = view->checkpoint->manifest().tree.row_runs;
+  std::vector<Run> flushed(runs.begin(), runs.end() - static_cast<ptrdiff_t>(edit.rows.replaced));
+  view.reset();
+  if (flushed.empty() || edit.new_sample_keys.empty()) co_return;
+  auto finding = RunOn(
+      *options_.compaction,
+      std::bind_front(FindOverwrites, base_->storage(), std::move(flushed), edit.new_sample_keys));
+  const Overwrites found = co_await finding;
+  edit.overwritten.insert(found.begin(), found.end());
 }
 
 Task<> Checkpointer::Abandon(Timestamp ticket) {
@@ -242,7 +311,10 @@ Demand Checkpointer::MeasureDemand() const {
   const Tree& tree = base_->manifest().tree;
   // A load may have begun late in the sealed generation. The open one is measured over a little
   // more than its age, since it is not empty when it is new.
-  const double filling = FillBytesPerSecond(*view->generations.back(), view->applied_ts() + 500ms);
+  const Generation& open = *view->generations.back();
+  const double filling =
+      static_cast<double>(std::max<uint64_t>(open.bytes(), open.sizes().in_blobs)) /
+      ((view->applied_ts() + 500ms - open.after_ts()) / 1.0s);
   return {
       .inflow_bytes_per_second =
           std::max({filling, fill_bytes_per_second_, blob_bytes_per_second_}),

@@ -8,6 +8,7 @@
 
 #include "base/async.h"
 #include "compaction/jobs.h"
+#include "compaction/setbacks.h"
 #include "flow/budget.h"
 #include "flow/tuning.h"
 #include "layers/view_cell.h"
@@ -48,10 +49,17 @@ class Checkpointer {
   Task<> Begin();
   Task<> FlushLoop();
   Task<> CompactLoop();
+  // Whether merges go before flushes and all other chores. In a full store they do not, since they
+  // free the least.
+  bool MergesAreUrgent() const;
+  void ForecastStep(const Backlog& backlog, const Backlog& with_room);
+  Task<> TakeStep(Chore chore, Outlook outlook);
   // Now and then has CompactLoop free the blobs of a stalled drain to be chosen again.
   Task<> RedrainLoop();
-  // Runs a job and commits its result, with a new cut if one is given.
+  // Runs a job that the reserve has begun, and commits its result, with a new cut if one is given.
   Task<Status> RunJob(Executor& executor, Work work, std::shared_ptr<const Cut> cut);
+  // Finds what has overwritten a compaction's new samples since its base, in ingest or in new runs.
+  Task<> CatchUpSamples(TreeEdit& edit);
   // Commits a checkpoint that condemns what a failed job has uploaded.
   Task<> Abandon(Timestamp ticket);
   Task<> Commit(TreeEdit edit, std::shared_ptr<const Cut> cut);
@@ -73,7 +81,9 @@ class Checkpointer {
   Budget budget_{*options_.tuning};
   bool at_rest_ = true;  // Compaction has nothing to do.
   bool publishing_ = false;
-  bool compaction_failing_ = false;
+  Setbacks setbacks_;
+  // The edit of a compaction that has ended, until it is in `base_`. Flushes mark its samples too.
+  TreeEdit* coming_ = nullptr;
   bool redrain_wanted_ = false;
   std::shared_ptr<std::atomic<bool>> cancelled_ = std::make_shared<std::atomic<bool>>(false);
   std::shared_ptr<std::atomic<double>> bytes_per_second_ = std::make_shared<std::atomic<double>>();

@@ -106,8 +106,10 @@ void Reserve::SetLastSlot(Slot slot) {
 
 double Reserve::LogShareUsed(int64_t records) const {
   const Shares wanted = shares();
-  return static_cast<double>(records * kRecordFootprint + wanted.flush) /
-         static_cast<double>(wanted.log);
+  const uint64_t used = records * kRecordFootprint + wanted.flush;
+  // A reserve that is short has less than that share to give.
+  const uint64_t share = std::min(wanted.log, used + std::min(wanted.log, room_left_));
+  return static_cast<double>(used) / static_cast<double>(share);
 }
 
 Task<> Reserve::MakeRoom(uint64_t bytes) {
@@ -142,8 +144,9 @@ Status Reserve::Admit(const Verdict& verdict) {
   if (views_.Load()->horizon() > overdrawn_ts_) overdraft_ = tuning_.reserve_bytes / 4;
   if (bytes <= delete_allowance_) {
     delete_allowance_ -= bytes;
-  } else if (bytes <= overdraft_) {
+  } else if (bytes <= overdraft_ && bytes <= room_left_ / 2) {
     overdraft_ -= bytes;
+    room_left_ -= bytes;
     overdrawn_ts_ = verdict.receipt.ts;
   } else {
     return Error{ErrorCode::kFull,
@@ -153,22 +156,35 @@ Status Reserve::Admit(const Verdict& verdict) {
   return kOk;
 }
 
+uint64_t Reserve::KeptBeside(bool flush) const {
+  const Shares wanted = shares();
+  // Only a job can free room, so one that needs it may take most of the log's share too.
+  const uint64_t needed = flush ? 2 * wanted.flush + wanted.log / 4 : wanted.step;
+  const uint64_t held = filler_.bytes();
+  const uint64_t kept = std::max(held - std::min(needed, held), std::min(wanted.log / 4, held / 2));
+  return flush ? kept : std::min(kept, wanted.log);
+}
+
+// With no room beyond the reserve, the first write would fill the store again. So would the next
+// job, which can borrow only while the store is full.
+uint64_t Reserve::EnoughBytes() const {
+  const Shares wanted = shares();
+  const uint64_t jobs = wanted.flush + (step_expected_ ? wanted.step : 0);
+  return wanted.all() + wanted.log / 2 + (job_ended_full_ ? jobs : 0);
+}
+
 Task<> Reserve::BeginJob(bool flush) {
   while (full() && !measured_) co_await turn_.Wait();
   measured_ = false;
   ++jobs_;
   if (!full()) co_return;
-  const Shares wanted = shares();
-  // Only a job can free room, so one that needs it may take most of the log's share too.
-  const uint64_t needed = flush ? 2 * wanted.flush + wanted.log / 4 : wanted.step;
-  const uint64_t kept =
-      std::max(filler_.bytes() - std::min(needed, filler_.bytes()), wanted.log / 4);
-  co_await filler_.ShrinkTo(flush ? kept : std::min(kept, wanted.log));
+  co_await filler_.ShrinkTo(KeptBeside(flush));
   co_await filler_.ReleaseCrumbs(kCrumbsForAJob, kLastCrumbs);
 }
 
 void Reserve::EndJob(CheckpointId committed) {
   --jobs_;
+  job_ended_full_ = full_;
   committed_ = committed;
   busy_at_ = Now();
   wake_.Notify();
@@ -187,10 +203,13 @@ void Reserve::SetFull(bool full) {
     spdlog::warn("the store is full: until there is room, the only writes are deletes");
     ran_short_ = true;
     sought_bytes_ = 0;
-    SetDeleteAllowance();
+    NoteRoomLeft();
   } else {
     REACHED("reserve.rebuilt");
     spdlog::info("the store has room again");
+    job_ended_full_ = false;
+    step_room_ = 0;
+    room_left_ = kAnyBytes;
   }
   measured_ = false;
   wake_.Notify();
@@ -198,7 +217,9 @@ void Reserve::SetFull(bool full) {
   on_change_();
 }
 
-void Reserve::SetDeleteAllowance() {
+void Reserve::NoteRoomLeft() {
+  // What is too little for a piece goes unmeasured.
+  room_left_ = filler_.bytes() + PieceBytes() / 2;
   delete_allowance_ = filler_.bytes() - std::min(filler_.bytes(), shares().work());
 }
 
@@ -300,11 +321,13 @@ Task<> Reserve::Rebuild() {
       } else if (filler_.bytes() < shares().all() && Now() < busy_at_ + kFreeingTime) {
         co_await Sleep(kRetryPause);
       } else {
-        if (enough.ok()) SetDeleteAllowance();
+        if (enough.ok()) NoteRoomLeft();
         errors = 0;
         next_time = Now() + kMeasureInterval;
         measured_ = true;
+        step_room_ = filler_.bytes() - std::min(filler_.bytes(), KeptBeside(/*flush=*/false));
         turn_.Notify();
+        on_change_();
       }
     }
   }
@@ -330,15 +353,13 @@ Task<> Reserve::MeasureBesideJob() {
 
 Task<Result<bool>> Reserve::TakeRoom() {
   CO_RETURN_IF_ERROR(co_await filler_.List());
-  // With no room beyond the reserve, the first write would fill the store again.
-  const auto wanted = [this] { return shares().all() + shares().log / 2; };
   // Only the first piece is paced. While nothing has been freed it is tried again and again.
   Lane lane = Lane::kBulk;
   // Writes are refused until this ends, so once one object has fitted, several go at a time.
   size_t crumbs = 1;
   bool tight = false;
   for (const uint64_t shortages = shortages_;
-       filler_.crumbs() < WantedCrumbs() || filler_.bytes() < wanted();) {
+       filler_.crumbs() < WantedCrumbs() || filler_.bytes() < EnoughBytes();) {
     // It must not take back what the log has just been given.
     if (shortages != shortages_) co_return false;
     Status added = kOk;
@@ -348,7 +369,7 @@ Task<Result<bool>> Reserve::TakeRoom() {
     } else if (lane == Lane::kBulk || tight) {
       added = co_await filler_.Add(PieceBytes(), std::exchange(lane, Lane::kClient), background_);
     } else {
-      added = co_await Grow(wanted() - filler_.bytes(), /*hurried=*/true);
+      added = co_await Grow(EnoughBytes() - filler_.bytes(), /*hurried=*/true);
       // One piece may fit where several did not.
       tight = added.Is(ErrorCode::kFull);
       if (tight) continue;

@@ -44,6 +44,11 @@ class Reserve {
   // How much of the log's share this many records take, with the rows that are in ingest.
   double LogShareUsed(int64_t records) const;
 
+  // What a step of compaction could borrow, as last measured. kAnyBytes unless the store is full.
+  uint64_t step_room() const { return full_ ? step_room_ : kAnyBytes; }
+  // Whether compaction would take a step if the store had room.
+  void ExpectStep(bool expected) { step_expected_ = expected; }
+
   // Waits until a job may run, and leaves it room.
   Task<> BeginJob(bool flush);
   // `committed` is the newest checkpoint.
@@ -65,10 +70,14 @@ class Reserve {
 
   Shares shares() const;
   size_t WantedCrumbs() const;
+  // The filler that stays while a job borrows the rest.
+  uint64_t KeptBeside(bool flush) const;
+  // The filler that must fit before the store has room again.
+  uint64_t EnoughBytes() const;
   // Starts a search for spare room if one is due, and ends one that has found it.
   Task<> SeekSpareRoom();
   Task<> EndSearch();
-  void SetDeleteAllowance();
+  void NoteRoomLeft();
   Task<> Run();
   // These return when the store becomes full, and when it no longer is.
   Task<> KeepWhole();
@@ -104,7 +113,8 @@ class Reserve {
   bool commits_wait_ = false;
   // Commits have waited lately, so filler must not go at the pace of background uploads.
   bool hurried_ = false;
-  Duration piece_time_ = 1us;  // How long the last uploads took, divided by their number.
+  Duration piece_time_ = 1us;       // How long the last uploads took, divided by their number.
+  uint64_t room_left_ = kAnyBytes;  // In a full store, with the filler.
   uint64_t delete_allowance_ = 0;
   // What deletes may take beyond that. It is renewed once the horizon has passed the last to use
   // it.
@@ -114,6 +124,9 @@ class Reserve {
   Instant released_at_ = kLongAgo;
 
   size_t jobs_ = 0;
+  uint64_t step_room_ = 0;
+  bool step_expected_ = false;
+  bool job_ended_full_ = false;  // Since the store last had room.
   // The room has been measured since the last job.
   bool measured_ = false;
   CheckpointId committed_;
