@@ -93,7 +93,7 @@ Task<> Follower::Run() {
                           candidate_.Act(asked_at, request_time()));
       if (!acted.ok()) at_tail = acted.error();
     }
-    if (polled_at_ != kLongAgo) NoteEndOfLog(asked_at);
+    NoteEndOfLog();
     if (at_tail.ok()) {
       backoff = first_pauses;
       co_await Yield();
@@ -106,10 +106,10 @@ Task<> Follower::Run() {
   node_.shares_store = true;
 }
 
-void Follower::NoteEndOfLog(Instant asked_at) {
+void Follower::NoteEndOfLog() {
   Freezes& freezes = node_.shared.freezes;
-  if (freezes.has_reference()) return;
-  freezes.SetReference(node_.replica.view().applied, asked_at, Freezes::Source::kEndOfLog);
+  if (polled_at_ == kLongAgo || freezes.has_reference()) return;
+  freezes.SetReference(node_.replica.view().applied, polled_at_, Freezes::Source::kEndOfLog);
 }
 
 void Follower::NoteLeadership() {

@@ -30,7 +30,7 @@ class Follower : public Role {
   Task<Result<bool>> ReadStore();
   // Dials a new leader, and notes whose turn it is.
   void NoteLeadership();
-  void NoteEndOfLog(Instant asked_at);
+  void NoteEndOfLog();
   // The log's last writer never handed over, and had its store in another place.
   bool MayBeOnACopy() const;
   // Stops the node if its leader has turned out to use another store (O5).

@@ -2,13 +2,11 @@
 
 import time
 
-import pytest
 from rig.resp import frame
 
 WARNING = "too long for a lease"
 
 
-@pytest.mark.xfail(reason="journal/bugs/reads-make-store-seem-slow.md")
 def test_reads_do_not_make_a_store_seem_too_slow(start_behind_link, connect):
     delay = 0
     node = start_behind_link(lambda: delay)
