@@ -32,6 +32,9 @@ struct UndatedBatch {
   std::vector<Calendar::Line> lines;
   // The store's date for that record, once a leader has asked.
   std::optional<Timestamp> landed;
+  // Its leader's later word may show that it was closed this long before `read_at`.
+  Duration age_when_read{};
+  std::vector<LateConfirmation> confirmed_late;  // As in the Batch.
 };
 using UndatedBatches = std::deque<UndatedBatch>;
 
