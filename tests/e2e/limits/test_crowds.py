@@ -66,7 +66,6 @@ def test_a_page_that_has_waited_long_for_memory_is_cut_short(start_cluster, conn
     assert 0 < min(map(len, pages)) <= 256
 
 
-@pytest.mark.xfail(strict=False, reason="a list is charged to no budget while it is gathered")
 def test_lists_of_clients_keep_within_the_buffers(start_cluster, connect):
     buffers_mib = 16
     [node] = start_cluster(nodes=1, cache_disk=0, client_buffers=f"{buffers_mib}MiB").nodes
