@@ -20,6 +20,12 @@ struct Stamping {
   Duration lead{};
 };
 
+// A leader's reading of its wall clock as it confirmed a batch long after the close.
+struct LateConfirmation {
+  Timestamp last;  // As in its Stamping.
+  Duration lead{};
+};
+
 // What is known of one batch. A date is exact if it shows the batch from any moment between the two
 // bounds, which are leads over `last`. If they cross, the dates between them are in doubt.
 struct BatchDates {

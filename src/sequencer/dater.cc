@@ -124,11 +124,13 @@ std::deque<Timeline::Span> Dater::Inherited(const Timeline::Span& last, Each<Lea
   Duration missed = kUnknownLead.least;  // By the steady clock, between the batch and this leader.
   Lead landed{kUnknownLead.most, kUnknownLead.most};  // The store's lead then.
   for (size_t i = inherited_.size(); i-- > 0 && inherited_[i].closed.ts > last.until;) {
-    const auto& [closed, has_commits, read_at, epoch, slot, stamping, lines, made] = inherited_[i];
+    const UndatedBatch& batch = inherited_[i];
+    const ClusterTime closed = batch.closed;
+    const std::optional<Timestamp> made = batch.landed;
     const ClusterTime opened =
         i > 0 ? inherited_[i - 1].closed
               : ClusterTime{last.until, std::min(-last.steady.most, closed.gained)};
-    const Duration since = Elapsed(read_at, began_at_);
+    const Duration since = Elapsed(batch.read_at, began_at_);
     missed = std::max(missed, since - since / kGainDivisor - (began_.steady() - closed.steady()));
     if (made) {
       const Duration lead = *made - closed.steady();
@@ -139,7 +141,7 @@ std::deque<Timeline::Span> Dater::Inherited(const Timeline::Span& last, Each<Lea
     const Duration gain = std::max(closed.steady() - opened.steady(), {}) / kGainDivisor;
     missed -= gain;
     landed.most += gain;
-    if (!has_commits) continue;
+    if (!batch.has_commits) continue;
     const Lead steady{-closed.gained, -opened.gained};
     const auto bounds = [&](Lead wide, Lead listed) {
       wide.least -= std::max(closed.steady() - (last.until + last.steady.most), {}) / kGainDivisor;
