@@ -73,8 +73,9 @@ Task<Result<std::vector<Round>>> MakeFirstRounds(Store& store, ClusterId cluster
 
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
                             Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on,
-                            std::vector<Round> rounds) {
+                            std::vector<Round> rounds, FormatNumber format) {
   ClusterState state{.settings = settings, .horizon = std::min(horizon, ts)};
+  state.format = format;
   state.timeline.spans = {{.until = ts}};
   if (restored_on) {
     state.lost_history = {ts + 1us, Timestamp::Max()};
@@ -95,7 +96,7 @@ Task<Status> InitCluster(Store& store, Identity identity, Settings settings) {
   CO_ASSIGN_OR_RETURN(std::vector<Round> rounds, co_await MakeFirstRounds(store, identity.id));
   const Timestamp now = EarlierDate(store);
   co_return co_await WriteFirstRoot(store, identity.id, settings, now, now - settings.retention, {},
-                                    std::nullopt, std::move(rounds));
+                                    std::nullopt, std::move(rounds), NewestFormat());
 }
 
 Result<Identity> UnsealIdentity(const Bytes& object) {

@@ -30,6 +30,8 @@ struct Identity {
   OptionalFields optional_fields;
   // A restore repeats its origin here, since the store could miss the other object unnoticed.
   std::optional<Origin> origin;
+  // Set in a cluster that was made after 0.3.0, whose peers prove the password from the start.
+  std::optional<Done> no_old_peers;
 };
 
 // The names of a cluster's Identity and Origin, and of a backup store's id.
@@ -49,10 +51,12 @@ Task<Result<std::vector<Round>>> MakeFirstRounds(Store& store, ClusterId cluster
 
 // Writes checkpoint 0 and then the first root. `tree` is empty, except in a restore, and holds no
 // row or ticket later than `ts`. Reads below `horizon` are refused. A restore gives its date, and
-// then the cluster does not know what came after `ts` (G3).
+// then the cluster does not know what came after `ts` (G3). Only `init` gives a `format`, so that a
+// newer tool's backup or restore does not shut out the release that the nodes still run.
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
                             Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on = {},
-                            std::vector<Round> rounds = {});
+                            std::vector<Round> rounds = {},
+                            FormatNumber format = kFirstExtensibleFormat);
 
 // Both steps, for a cluster with no rows.
 Task<Status> InitCluster(Store& store, Identity identity, Settings settings);

@@ -1,23 +1,39 @@
 #include "cli/certificate.h"
 
-#include <sys/stat.h>
-
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
+#include "cli/file_stamp.h"
 
 namespace varve {
 namespace {
 
 constexpr Duration kRenewalCheckInterval = 1s;
 
-Status Renew(const TlsContext& tls, const TlsOptions& files, const std::string& host) {
+// Peers that have not renewed yet are taken to have files like this node's old ones.
+Status CheckLinksWithOld(const TlsContext& old, const TlsContext& renewed,
+                         const std::string& host) {
+  if (!old.CheckOwnCertificate(host).ok() ||
+      (old.CheckCertificateOf(renewed, host).ok() && renewed.CheckCertificateOf(old, host).ok())) {
+    return kOk;
+  }
+  return Error{ErrorCode::kInvalid,
+               "the new files would cut it off from peers that still have the old ones. First give "
+               "every node a --tls-ca with both authorities, and then its new certificate"};
+}
+
+Status Renew(const TlsContext& tls, const TlsOptions& files, const std::string& host,
+             bool has_peers) {
   ASSIGN_OR_RETURN(const TlsContextPtr renewed, TlsContext::Load(files));
+  if (renewed->expired() || renewed->premature()) {
+    return Error{ErrorCode::kInvalid, "the new one has expired, or is not yet valid"};
+  }
   // A node whose certificate is trusted may have peers, whatever a lone one could do without.
   if (tls.CheckOwnCertificate(host).ok() && files.authority_file.empty()) {
     RETURN_IF_ERROR(renewed->CheckOwnCertificate(host));
   }
   RETURN_IF_ERROR(CheckCertificate(*renewed, files, host));
+  if (has_peers) RETURN_IF_ERROR(CheckLinksWithOld(tls, *renewed, host));
   tls.ReplaceWith(*renewed);
   spdlog::info("new connections use the renewed TLS certificate {}",
                Quoted(files.certificate_file));
@@ -40,24 +56,16 @@ Status CheckCertificate(const TlsContext& tls, const TlsOptions& files, const st
 }
 
 std::string StampOf(const TlsOptions& files) {
-  std::string stamp;
-  for (const std::string& file : {files.certificate_file, files.key_file, files.authority_file}) {
-    struct stat state{};
-    if (stat(file.c_str(), &state) != 0) continue;
-    // A pipe cannot be read again.
-    if (!S_ISREG(state.st_mode)) return {};
-    stamp += fmt::format("{} {} {}.{};", state.st_ino, state.st_size, state.st_ctim.tv_sec,
-                         state.st_ctim.tv_nsec);
-  }
-  return stamp;
+  return StampOfFiles({files.certificate_file, files.key_file, files.authority_file});
 }
 
-Task<> KeepRenewed(TlsContextPtr tls, TlsOptions files, std::string stamp, std::string host) {
+Task<> KeepRenewed(TlsContextPtr tls, TlsOptions files, std::string stamp, std::string host,
+                   std::function<bool()> has_peers) {
   for (std::string refused;; co_await Sleep(kRenewalCheckInterval)) {
     const std::string newest = StampOf(files);
     if (newest == stamp) continue;
     // A refused one is tried again, since it may only be valid from a moment ahead.
-    if (const Status renewed = Renew(*tls, files, host); renewed.ok()) {
+    if (const Status renewed = Renew(*tls, files, host, has_peers()); renewed.ok()) {
       stamp = newest;
     } else if (std::exchange(refused, newest) != newest) {
       spdlog::warn("this node keeps its old certificate: {}", renewed.error().message);

@@ -1,6 +1,7 @@
 // A node's own TLS certificate.
 #pragma once
 
+#include <functional>
 #include "base/task.h"
 #include "net/tls.h"
 
@@ -15,6 +16,7 @@ std::string StampOf(const TlsOptions& files);
 
 // Gives `tls` what the files hold whenever they change, if that passes CheckCertificate. `stamp`
 // is from before it was loaded. It never ends.
-Task<> KeepRenewed(TlsContextPtr tls, TlsOptions files, std::string stamp, std::string host);
+Task<> KeepRenewed(TlsContextPtr tls, TlsOptions files, std::string stamp, std::string host,
+                   std::function<bool()> has_peers);
 
 }  // namespace varve

@@ -46,7 +46,8 @@ Task<Status> Init(Store& store, InitOptions options) {
                         options.store.url, ConfirmedNote::PathIn(options.cache_directory));
   }
   CO_RETURN_IF_ERROR(co_await TryOutStore(store));
-  const Identity identity{.id = {Executor::Current().Random()}, .secret = NewSecret()};
+  const Identity identity{
+      .id = {Executor::Current().Random()}, .secret = NewSecret(), .no_old_peers = Done{}};
   const Settings& settings = options.settings;
   const Status made =
       co_await ClaimFor(Purpose::kCluster, store, InitCluster(store, identity, settings));

@@ -2,13 +2,16 @@
 #include "migration/rollback.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
 #include "base/limits.h"
+#include "cli/file_stamp.h"
 #include "cli/store_trials.h"
 #include "cli/store_wait.h"
+#include "custody/old_peers_watch.h"
 #include "net/host_clock.h"
 
 namespace varve {
@@ -29,6 +32,12 @@ constexpr Duration kCaughtUpLag = 1s;
 constexpr Duration kReplayStall = 1s;
 constexpr Duration kLongestReplay = 30s;
 constexpr Duration kReplayCheckInterval = 5ms;
+
+// Of the file from which the node's service takes its environment. The node may not read it.
+std::string EnvironmentStamp() {
+  const char* file = std::getenv("VARVE_ENVIRONMENT_FILE");  // NOLINT(concurrency-mt-unsafe)
+  return StampOfFiles({file != nullptr ? file : "/etc/varve/environment"});
+}
 
 Task<Done> RetireNode(Node& node) {
   co_await node.Retire();
@@ -69,6 +78,7 @@ std::vector<T*> AddressesOf(std::deque<EventLoop>& loops) {
 
 NodeProcess::NodeProcess(ServeOptions options)
     : options_(std::move(options)),
+      environment_stamp_(EnvironmentStamp()),
       compressors_(kCompressors),
       serving_(options_.threads),
       ride_(protocol_, serving_.front(), {}) {
@@ -132,7 +142,9 @@ Task<> NodeProcess::KeepNote(bool checked) {
 }
 
 Task<Status> NodeProcess::KeepTryingStore() {
-  co_return co_await WatchStore(*store_, tried_out_, [this] { return node_->view()->leading; });
+  co_return co_await WatchStore(
+      *store_, tried_out_, [this] { return node_->view()->leading; },
+      [this] { return EnvironmentStamp() != environment_stamp_; });
 }
 
 Task<Status> NodeProcess::Start(NodePorts ports) {
@@ -146,9 +158,13 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   const Tuning tuning{
       .fan_out = options_.fan_out,
       .compress_from_nodes = ports.peer->endpoint().IsLoopback() ? kManyLocalNodes : 1};
+  const PeerSecurity security{
+      .secret = identity.secret, .tls = options_.server.tls, .password = options_.server.password};
+  if (!identity.no_old_peers && !security.password.empty()) {
+    co_await LookForPeersMark(*store_, *security.old_peers);
+  }
   protocol_.Call([&] {
-    transport_ = std::make_unique<TcpTransport>(std::move(ports.peer),
-                                                PeerSecurity{identity.secret, options_.server.tls},
+    transport_ = std::make_unique<TcpTransport>(std::move(ports.peer), security,
                                                 std::map{std::pair{PeerService::kCache, &sharing_},
                                                          {PeerService::kProof, &proofs_},
                                                          {PeerService::kDeputy, &proofs_}});
@@ -194,6 +210,8 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
       *store_, [this] { return RunOn(protocol_, [this] { return node_->Start(); }); }));
   protocol_.Call([this] { node_->Inform(std::bind_front(NoteIn, std::ref(*owned_store_))); });
   if (note_) watches_.Spawn(KeepNote(/*checked=*/note_is_read));
+  watches_.Spawn(
+      WatchOldPeers(*owned_store_, *security.old_peers, [this] { return node_->view()->leading; }));
   co_await AwaitReplay(*node_);
 
   // Until now clients were refused, and so went elsewhere. A write that had waited at the port for

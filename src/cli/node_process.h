@@ -54,6 +54,7 @@ class NodeProcess {
   Task<> KeepNote(bool checked);
 
   const ServeOptions options_;
+  const std::string environment_stamp_;
   SpareTime spare_time_{{}};
   EventLoop protocol_;
   EventLoop proofs_;

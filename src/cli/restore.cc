@@ -35,7 +35,7 @@ Status List(EventLoop& loop, Store& backups) {
 Status RestoreAndReport(EventLoop& loop, Store& backups, const Options& options) {
   if (options.store.url.empty()) return Error{ErrorCode::kInvalid, "--store is required"};
   ASSIGN_OR_RETURN(const auto store, OpenStore(options.store));
-  const Identity identity{.id = {loop.Random()}, .secret = NewSecret()};
+  const Identity identity{.id = {loop.Random()}, .secret = NewSecret(), .no_old_peers = Done{}};
   ASSIGN_OR_RETURN(
       const RestoreReport report,
       BlameSettings(*store, loop.Run(Restore(backups, options.restore, *store, identity))));

@@ -93,7 +93,8 @@ Task<Status> Serve(ServeOptions options) {
   running.Spawn(StartOrEnd(process, std::move(ports), end));
   running.Spawn(EndOnFailure(process, end));
   running.Spawn(EndOnSignal(signals, process, end));
-  if (tls) running.Spawn(KeepRenewed(tls, options.tls, tls_stamp, advertised.host));
+  const auto has_peers = [&process] { return process.Members().size() > 1; };
+  if (tls) running.Spawn(KeepRenewed(tls, options.tls, tls_stamp, advertised.host, has_peers));
   const Status outcome = co_await end.future();
   running.Cancel();
   co_await process.Stop();

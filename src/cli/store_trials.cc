@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
+#include "base/counter.h"
 #include "catalog/identity.h"
 
 namespace varve {
 namespace {
+
+Counter key_refusals("store_key_refusals", "Trials in which the store refused this node's key");
 
 constexpr Duration kLookInterval = 100ms;
 constexpr Duration kRetryInterval = 2s;
@@ -19,26 +22,24 @@ constexpr Duration kRefusalPatience = 10s;
 constexpr TrialOptions kSmallTrial{.heats = 1, .lane = Lane::kClient, .lists = false};
 constexpr TrialOptions kTrialAfterOutage{.lane = Lane::kClient, .lists = false};
 
-// MinIO refuses the key for every write while its drive is read-only. That is an outage, through
-// which the node can still serve reads.
-Task<bool> IsReadOnly(Store& store) {
-  const std::string probe = fmt::format("{}{:016x}", kProbePrefix, Executor::Current().Random());
-  if ((co_await store.Create(probe, {}, Lane::kClient)).ok()) {
-    std::ignore = co_await store.Delete({probe});
-    co_return false;
-  }
-  co_return (co_await store.Get(std::string(kIdentityName), {})).ok();
+Task<Status> TryKey(Store& store, std::string probe) {
+  const Status created = co_await store.Create(probe, {}, Lane::kClient);
+  if (!created.Is(ErrorCode::kExists)) CO_RETURN_IF_ERROR(created);
+  CO_RETURN_IF_ERROR(co_await store.Delete({probe}));
+  CO_RETURN_IF_ERROR(co_await store.Get(std::string(kIdentityName), {}));
+  co_return kOk;
 }
 
-// Returns once the store takes the key again, or fails.
-Task<Status> OutwaitRefusal(Store& store) {
-  for (Instant began = Now();; co_await Sleep(kRetryInterval)) {
-    const Status tried = co_await TryOutClusterStore(store, kSmallTrial);
-    if (tried.Is(ErrorCode::kInvalid)) co_return tried;
+// A key comes only from the environment, so a restart helps only once its source has changed.
+Task<Status> OutwaitRefusal(Store& store, std::function<bool()> key_renewed) {
+  // One name serves, since the key may be unable to delete it.
+  const std::string probe = fmt::format("{}{:016x}", kProbePrefix, Executor::Current().Random());
+  for (const Instant began = Now();; co_await Sleep(kRetryInterval)) {
+    const Status tried = co_await TryKey(store, probe);
     if (tried.ok() || store.TakeRefusal() != Refusal::kKey) co_return kOk;
-    if (co_await IsReadOnly(store)) began = Now();
-    if (Now() >= began + kRefusalPatience) co_return tried;
-    spdlog::warn("{}", tried.error().message);
+    key_refusals.Add();
+    if (Now() >= began + kRefusalPatience && key_renewed()) co_return tried;
+    spdlog::warn("{}. To take up a new key, restart this node", tried.error().message);
   }
 }
 
@@ -62,11 +63,13 @@ Task<Status> TryOutClusterStore(Store& store, TrialOptions trial) {
                       "is away");
 }
 
-Task<Error> WatchStore(Store& store, bool tried_out, std::function<bool()> leading) {
+Task<Error> WatchStore(Store& store, bool tried_out, std::function<bool()> leading,
+                       std::function<bool()> key_renewed) {
   // MinIO must restart to take another pool, so an outage is when a store is likeliest to change.
   bool was_down = false;
   for (Instant tried_at = Now();; co_await Sleep(kLookInterval)) {
-    if (store.TakeRefusal() == Refusal::kKey) CO_RETURN_IF_ERROR(co_await OutwaitRefusal(store));
+    if (store.TakeRefusal() == Refusal::kKey)
+      CO_RETURN_IF_ERROR(co_await OutwaitRefusal(store, key_renewed));
     was_down = was_down || store.outage();
     const Duration interval = tried_out && !was_down ? kTrialInterval : kRetryInterval;
     if (Now() < tried_at + interval || (tried_out && !leading())) continue;

@@ -44,7 +44,9 @@ Connection& Client::connection() {
 Task<Result<std::vector<NodeEntry>>> Client::Discover() {
   INVARIANT(connections_.empty(), "a connection from before Discover would not check the cluster");
   Result<std::vector<NodeEntry>> nodes = co_await nodes_->Discover(current_);
-  for (size_t tried = 1; !nodes.ok() && tried < nodes_->size(); ++tried) {
+  // A lone address may be a balancer's, which leads to another node the next time.
+  const size_t least = nodes.Is(ErrorCode::kInvalid) ? 1 : 2;
+  for (size_t tried = 1; !nodes.ok() && tried < std::max(nodes_->size(), least); ++tried) {
     current_ = (current_ + 1) % nodes_->size();
     nodes = co_await nodes_->Discover(current_);
   }
@@ -63,7 +65,7 @@ Task<Result<Info>> Client::StayWithCluster() {
 Future<Result<Bytes>> Client::TryOnce(const Request& request, const Tries& tries) {
   Future<Result<Bytes>> reply = connection().Call(request, tries.timeout);
   if (tries.head) connection().Preview(*tries.head);
-  connection().AllowWork(FetchTime(request));
+  connection().AllowWork(FetchTime(request), request);
   return reply;
 }
 

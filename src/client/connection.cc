@@ -58,6 +58,11 @@ Future<Result<Bytes>> Connection::Call(const Request& request, Duration timeout)
   return promise.future();
 }
 
+void Connection::AllowWork(Duration time, const Request& read) {
+  waiting_.back().work_time = time;
+  if (time > 0s && !read.empty()) waiting_.back().copy = std::make_unique<Copy>(read);
+}
+
 void Connection::Prefetch() const {
   varve::Prefetch(this, sizeof(*this));
   varve::Prefetch(stream_.get(), sizeof(Stream));
@@ -145,6 +150,7 @@ void Connection::OnOpen() {
 Task<> Connection::Watch() {
   while (!waiting_.empty()) {
     co_await Sleep(refusal_ ? 0s : std::min<Duration>(waiting_.front().timeout / 4, 500ms));
+    TakeReplyToCopy();
     if (const Status sound = CheckProgress(); !sound.ok()) Drop(sound.error());
   }
 }
@@ -173,15 +179,34 @@ Status Connection::CheckProgress() {
 }
 
 Task<> Connection::Ping(Duration timeout) {
-  Connection other(address_, credentials_);
-  if (!(co_await other.Call({"PING"}, timeout)).ok()) co_return;
+  auto other = std::make_unique<Connection>(address_, credentials_);
+  if (!(co_await other->Call({"PING"}, timeout)).ok()) co_return;
   // Behind a balancer another node may have answered, and is asked whether this one is live.
-  if (other.node_name_ != node_name_) {
-    const Result<Bytes> reply = co_await other.Call({"NODES"}, timeout);
+  if (other->node_name_ != node_name_) {
+    const Result<Bytes> reply = co_await other->Call({"NODES"}, timeout);
     const auto nodes = reply.ok() ? ParseNodes(reply->view()) : reply.error();
     if (!nodes.ok() || std::ranges::count(*nodes, node_name_, &NodeEntry::name) == 0) co_return;
+    Copy* copy = waiting_.empty() ? nullptr : waiting_.front().copy.get();
+    if (copy != nullptr && !copy->reply) {
+      copy->reply = other->Call(copy->read, timeout);
+      other->AllowWork(waiting_.front().work_time);
+      copy->connection = std::move(other);
+    }
   }
   alive_at_ = Now();
+}
+
+// A copy that fails is forgotten, since the first may yet succeed.
+void Connection::TakeReplyToCopy() {
+  Copy* copy = waiting_.empty() ? nullptr : waiting_.front().copy.get();
+  if (copy == nullptr || !copy->reply || !copy->reply->ready()) return;
+  const Result<Bytes> reply = copy->reply->Take();
+  copy->reply.reset();
+  if (!reply.ok()) return;
+  ReplyHandler handler = std::move(waiting_.front().handler);
+  waiting_.pop_front();
+  handler(reply->view());
+  Drop({ErrorCode::kUnavailable, "another node at its address answered first"});
 }
 
 void Connection::OnData(std::string_view bytes) {

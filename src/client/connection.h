@@ -55,8 +55,8 @@ class Connection : private Stream::Handler {
   // rest of it.
   void Preview(Promise<Bytes> head) { waiting_.back().head = std::move(head); }
   // Lets the node be silent over the latest request for this much longer, as long as it answers on
-  // another connection.
-  void AllowWork(Duration time) { waiting_.back().work_time = time; }
+  // another connection. If a balancer leads that to another node, a copy of `read` goes there.
+  void AllowWork(Duration time, const Request& read = {});
 
   // Starts to bring what Send and the replies touch into the processor's cache.
   void Prefetch() const;
@@ -65,12 +65,19 @@ class Connection : private Stream::Handler {
   size_t unanswered() const { return waiting_.size(); }
 
  private:
+  struct Copy {
+    Request read;
+    std::unique_ptr<Connection> connection;
+    std::optional<Future<Result<Bytes>>> reply;
+  };
+
   struct Waiting {
     ReplyHandler handler;
     Duration timeout;
     uint64_t end;  // Of its bytes, among all that were queued.
     std::optional<Promise<Bytes>> head;
     Duration work_time{};
+    std::unique_ptr<Copy> copy;
   };
 
   void Dial();
@@ -83,6 +90,7 @@ class Connection : private Stream::Handler {
   Task<> Watch();
   Status CheckProgress();
   Task<> Ping(Duration timeout);
+  void TakeReplyToCopy();
   // Hands over the whole replies at the start of `bytes`, and gives their size.
   Result<size_t> Deliver(std::string_view bytes);
   void Drop(const Error& reason);

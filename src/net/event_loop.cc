@@ -169,7 +169,11 @@ Timestamp EventLoop::WallTime() const {
 
 void EventLoop::Turn() {
   if (slow_turns_) slow_turns_->Begin(Now());
-  if (PauseUntilPoll()) Poll();
+  if (PauseUntilPoll()) {
+    Poll();
+  } else if (ride_given_ != nullptr) {
+    ride_given_->NoteAwake();
+  }
   if (spare_time_) spare_time_->GiveWay();
   FinishTurn();
   if (slow_turns_) slow_turns_->End(Now());

@@ -26,4 +26,8 @@ std::string LoginTerms::NodeProof(std::string_view password) const {
   return Prove("node", *this, password);
 }
 
+std::string LoginTerms::ReferralProof(std::string_view password, std::string_view own) const {
+  return Prove("moved", {node_challenge, client_challenge, std::string(own)}, password);
+}
+
 }  // namespace varve

@@ -13,6 +13,8 @@ std::string NewChallenge();
 struct LoginTerms {
   std::string ClientProof(std::string_view password) const;
   std::string NodeProof(std::string_view password) const;
+  // From a node that advertises `own` in place of `address`, for the client to dial that.
+  std::string ReferralProof(std::string_view password, std::string_view own) const;
 
   std::string node_challenge;
   std::string client_challenge;

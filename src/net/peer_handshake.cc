@@ -24,7 +24,8 @@ Result<Introduction> PeerHandshake::Read(std::string_view bytes) const {
   const std::string_view fields = bytes.substr(0, kFieldBytes);
   if (!IsSignature(bytes.substr(fields.size()), secret,
                    Statement(role != PeerRole::kDialler, fields, channel_binding))) {
-    return Error{ErrorCode::kInvalid, "it does not know this cluster's secret"};
+    return Error{ErrorCode::kInvalid,
+                 "it does not know this cluster's secret, or has another password"};
   }
   const auto field = [fields](size_t index) { return static_cast<uint8_t>(fields[index]); };
   if (field(0) >= kPeerServices) {

@@ -42,6 +42,14 @@ bool Ride::PrepareToSleep() {
   return true;
 }
 
+void Ride::NoteAwake() {
+  if (!riding_) return;
+  const std::lock_guard lock(mutex_);
+  if (!riding_ || left_at_ != Instant::max()) return;
+  rider_.NoteAwake();
+  left_at_ = rider_.Now();
+}
+
 void Ride::Carry(bool ready) {
   if (!riding_) return;
   const std::lock_guard lock(mutex_);

@@ -45,6 +45,8 @@ class Ride {
 
   // False if the rider has work to do. Otherwise its next event will end the carrier's sleep.
   bool PrepareToSleep();
+  // For a carrier that goes on to its own work, and gives the rider no turn first.
+  void NoteAwake();
   // Readable while the rider has events. Negative if it is on its own thread.
   int descriptor() const { return riding_ ? rider_.poller_.number() : -1; }
   // Gives the rider a turn. `ready` says that its descriptors have events.

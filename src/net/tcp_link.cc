@@ -74,8 +74,24 @@ void TcpLink::ReportStep() const {
   if (shared_->handlers.on_opening) shared_->handlers.on_opening();
 }
 
+PeerHandshake TcpLink::handshake() const {
+  const bool bare = without_password_ || security_.password.empty();
+  return {role_, bare ? security_.secret : Sign(security_.secret, "peer" + security_.password),
+          stream_->ChannelBinding()};
+}
+
+Result<Introduction> TcpLink::ReadIntroduction(std::string_view bytes) {
+  Result<Introduction> other = handshake().Read(bytes);
+  if (other.ok() || role_ == PeerRole::kDialler || refuses_old_peers()) return other;
+  without_password_ = true;
+  return handshake().Read(bytes);
+}
+
 void TcpLink::OnOpen() {
-  if (role_ == PeerRole::kDialler) Introduce();
+  if (role_ == PeerRole::kDialler) {
+    without_password_ = security_.old_peers->welcome == OldPeers::Welcome::kFull;
+    Introduce();
+  }
   ReportStep();
 }
 
@@ -95,7 +111,7 @@ bool TcpLink::Fill(std::string_view& bytes, size_t size) {
 
 void TcpLink::ReceiveHandshake(std::string_view& bytes) {
   if (!Fill(bytes, kIntroductionBytes)) return;
-  const Result<Introduction> other = handshake().Read(std::exchange(incoming_, {}));
+  const Result<Introduction> other = ReadIntroduction(std::exchange(incoming_, {}));
   if (!other.ok()) return OnClose(other.error());
   if (role_ == PeerRole::kAcceptor) {
     service_ = other->service;
@@ -116,6 +132,11 @@ void TcpLink::ReceiveHandshake(std::string_view& bytes) {
 }
 
 void TcpLink::ReceiveMessage(std::string_view& bytes) {
+  if (without_password_) {
+    if (refuses_old_peers())
+      return OnClose({ErrorCode::kInvalid, "it has not proved the password"});
+    if (version_ < kVersionWithPassword) security_.old_peers->heard_at = Now();
+  }
   if (!incoming_size_) {
     if (!Fill(bytes, kSizeBytes)) return;
     const size_t size =

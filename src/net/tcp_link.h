@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/old_peers.h"
 #include "base/transport.h"
 #include "net/congestion_control.h"
 #include "net/peer_handshake.h"
@@ -20,6 +21,9 @@ struct PeerSecurity {
   // How long the other end has to prove itself.
   Duration patience = 5s;
   PeerVersions versions = OwnPeerVersions();
+  // If set, each end must know it too, since whoever can read the store knows the secret.
+  std::string password;
+  std::shared_ptr<OldPeers> old_peers = std::make_shared<OldPeers>();
 };
 
 // A link over one TLS stream, which ends at the first byte that the other end did not send in just
@@ -66,7 +70,11 @@ class TcpLink final : public Link, private Stream::Handler {
 
   void LimitHandshake();
   void ReportStep() const;
-  PeerHandshake handshake() const { return {role_, security_.secret, stream_->ChannelBinding()}; }
+  PeerHandshake handshake() const;
+  Result<Introduction> ReadIntroduction(std::string_view bytes);
+  bool refuses_old_peers() const {
+    return security_.old_peers->welcome == OldPeers::Welcome::kNone;
+  }
   void Introduce() { stream_->Write(handshake().Write({service_, security_.versions})); }
   // Moves the front of `bytes` to `incoming_`, and says whether that now has `size` bytes.
   bool Fill(std::string_view& bytes, size_t size);
@@ -78,6 +86,7 @@ class TcpLink final : public Link, private Stream::Handler {
   PeerService service_ = {};
   uint8_t version_ = 0;
   const PeerSecurity security_;
+  bool without_password_ = false;
   Verdict verdict_;  // Empty once it is given.
   std::shared_ptr<Done> unproven_ =
       std::make_shared<Done>();  // Its timer runs only while this lives.

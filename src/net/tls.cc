@@ -1,5 +1,6 @@
 #include "net/tls.h"
 
+#include <arpa/inet.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
@@ -82,11 +83,37 @@ std::string_view NextRecord(const WriteQueue& plain, std::span<char> room) {
   return {room.data(), size};
 }
 
+bool IsIpAddress(const std::string& host) {
+  in6_addr bytes{};
+  return inet_pton(AF_INET, host.c_str(), &bytes) == 1 ||
+         inet_pton(AF_INET6, host.c_str(), &bytes) == 1;
+}
+
+// What `judge` makes of the certificates of `context`, as an X509_V_ code. `host` may be empty.
+int Verify(SSL_CTX* judge, SSL_CTX* context, const std::string& host) {
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(judge), SSL_CTX_get0_certificate(context),
+                      chain);
+  X509_STORE_CTX_set_default(check.get(), "ssl_server");
+  X509_VERIFY_PARAM* wanted = X509_STORE_CTX_get0_param(check.get());
+  if (IsIpAddress(host)) {
+    X509_VERIFY_PARAM_set1_ip_asc(wanted, host.c_str());
+  } else {
+    X509_VERIFY_PARAM_set1_host(wanted, host.data(), host.size());
+  }
+  return X509_verify_cert(check.get()) == 1 ? X509_V_OK : X509_STORE_CTX_get_error(check.get());
+}
+
 }  // namespace
 
 Result<TlsContextPtr> TlsContext::Load(const TlsOptions& options) {
   std::shared_ptr<SSL_CTX> owner = NewContext();
   SSL_CTX* context = owner.get();
+  // OpenSSL would stop the thread to ask the terminal for a key's passphrase.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
   if (!options.certificate_file.empty()) {
     if (SSL_CTX_use_certificate_chain_file(context, options.certificate_file.c_str()) != 1) {
       return CannotLoad("certificate", options.certificate_file);
@@ -133,7 +160,12 @@ std::shared_ptr<SSL_CTX> TlsContext::current() const {
 
 bool TlsContext::expired() const {
   const std::shared_ptr<SSL_CTX> context = current();
-  return X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context.get()))) < 0;
+  return X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context.get()))) < 0 ||
+         Verify(context.get(), context.get(), "") == X509_V_ERR_CERT_HAS_EXPIRED;
+}
+
+bool TlsContext::premature() const {
+  return X509_cmp_current_time(X509_get0_notBefore(SSL_CTX_get0_certificate(current().get()))) > 0;
 }
 
 void TlsContext::ReplaceWith(const TlsContext& renewed) const {
@@ -142,21 +174,9 @@ void TlsContext::ReplaceWith(const TlsContext& renewed) const {
   current_->replaced.push_back(std::exchange(current_->context, std::move(context)));
 }
 
-Status TlsContext::CheckOwnCertificate(const std::string& host) const {
-  const std::shared_ptr<SSL_CTX> context = current();
-  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
-                                                                              X509_STORE_CTX_free);
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context.get(), static_cast<void*>(&chain));
-  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context.get()),
-                      SSL_CTX_get0_certificate(context.get()), chain);
-  X509_STORE_CTX_set_default(check.get(), "ssl_server");
-  X509_VERIFY_PARAM* wanted = X509_STORE_CTX_get0_param(check.get());
-  if (X509_VERIFY_PARAM_set1_ip_asc(wanted, host.c_str()) != 1) {
-    X509_VERIFY_PARAM_set1_host(wanted, host.data(), host.size());
-  }
-  if (X509_verify_cert(check.get()) == 1) return kOk;
-  const int verdict = X509_STORE_CTX_get_error(check.get());
+Status TlsContext::CheckCertificateOf(const TlsContext& other, const std::string& host) const {
+  const int verdict = Verify(current().get(), other.current().get(), host);
+  if (verdict == X509_V_OK) return kOk;
   const bool untrusted = verdict == X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT ||
                          verdict == X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN ||
                          verdict == X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY;
@@ -180,6 +200,8 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& dialled_hos
     return;
   }
   SSL_set_connect_state(ssl_.get());
+  // A balancer may choose its certificate or its route by this name, which must not be a number.
+  if (!IsIpAddress(dialled_host)) SSL_set_tlsext_host_name(ssl_.get(), dialled_host.c_str());
   if (context.trust_ == kAnyPeer) return;
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER,
                  context.trust_ == kOnlyItself ? IsOwnCertificate : nullptr);

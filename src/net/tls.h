@@ -51,8 +51,12 @@ class TlsContext {
   std::shared_ptr<const TlsContext> TrustingOnlyItself() const;
   // Fails unless an end with this context would accept its certificate from `host`: with kNotFound
   // if no trusted authority signed it.
-  Status CheckOwnCertificate(const std::string& host) const;
+  Status CheckOwnCertificate(const std::string& host) const {
+    return CheckCertificateOf(*this, host);
+  }
+  Status CheckCertificateOf(const TlsContext& other, const std::string& host) const;
   bool expired() const;
+  bool premature() const;
   // New sessions of this context, and of those made from it, use the other's certificates and key.
   void ReplaceWith(const TlsContext& renewed) const;
 

@@ -195,17 +195,32 @@ TEST_F(ClientTest, NodeThatAnswersElsewhereIsWaitedForButNotForEver) {
 }
 
 // Behind a balancer, the second connection may reach another node.
+std::string Bulk(std::string_view text) { return fmt::format("${}\r\n{}\r\n", text.size(), text); }
+
+// Its first connection leads to the node "silent", and all others to one that lists `live`.
+ScriptedNode Balancer(std::string_view live) {
+  std::deque<std::string> script(20, Bulk("varve_cluster_id:1\r\nvarve_name:other\r\n"));
+  script[0] = Bulk("varve_cluster_id:1\r\nvarve_name:silent\r\n");
+  const std::string nodes = "*1\r\n*3\r\n" + Bulk(live) + Bulk("host:1") + Bulk("leader");
+  return ScriptedNode(script, {{"PING", "+PONG\r\n"},
+                               {"NODES", nodes},
+                               {"RANGE 9", kStaySilent},
+                               {"RANGE copy", ":7\r\n"}});
+}
+
+TEST_F(ClientTest, AnotherNodeBehindABalancerAnswersACopyOfASilentRead) {
+  const ScriptedNode node = Balancer("silent");
+  Connection connection(node.address(), {.cluster_id = "1"});
+  auto page = connection.Call({"RANGE", "9"});
+  connection.AllowWork(30s, {"RANGE", "copy"});
+  const Result<Bytes> reply = Await(std::move(page));
+  ASSERT_TRUE(reply.ok());
+  EXPECT_EQ(reply->view(), ":7\r\n");
+}
+
 TEST_F(ClientTest, AnotherNodesAnswerCountsOnlyIfItListsTheSilentOne) {
-  const auto bulk = [](std::string_view text) {
-    return fmt::format("${}\r\n{}\r\n", text.size(), text);
-  };
   for (const bool listed : {false, true}) {
-    std::deque<std::string> script(20, bulk("varve_cluster_id:1\r\nvarve_name:other\r\n"));
-    script[0] = bulk("varve_cluster_id:1\r\nvarve_name:silent\r\n");
-    const std::string nodes =
-        "*1\r\n*3\r\n" + bulk(listed ? "silent" : "other") + bulk("host:1") + bulk("leader");
-    const ScriptedNode node(script,
-                            {{"PING", "+PONG\r\n"}, {"NODES", nodes}, {"RANGE 9", kStaySilent}});
+    const ScriptedNode node = Balancer(listed ? "silent" : "other");
     Connection connection(node.address(), {.cluster_id = "1"});
     const Instant start = Now();
     auto page = connection.Call({"RANGE", "9"}, 2s);

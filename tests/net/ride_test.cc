@@ -1,6 +1,9 @@
 #include "net/ride.h"
 
+#include <sys/eventfd.h>
+
 #include <future>
+#include <list>
 #include <thread>
 
 #include <gmock/gmock.h>
@@ -128,6 +131,29 @@ TEST_F(RideTest, TheRiderLeavesACarrierThatIsStuckAndComesBackLater) {
   EXPECT_EQ(ThreadOf(rider_), own_thread_);
   freed.set_value();
   EXPECT_TRUE(MovesTo(carriers_thread_));
+}
+
+// With many of these, a loop pauses between its polls.
+struct AlwaysReady : Pollable {
+  AlwaysReady() { Attach(Descriptor(eventfd(1, EFD_CLOEXEC)), EPOLLIN); }
+  void OnReady(uint32_t /*events*/) override {}
+};
+
+TEST_F(RideTest, TheRiderLeavesACarrierThatIsStuckInAPostThatEndedItsPause) {
+  Start({.longest_wait = 20ms, .watch_interval = 1ms, .longest_burst = 1h, .rest = 1ms});
+  std::list<AlwaysReady> busy;
+  carrier_.Call([&] { busy.resize(100); });
+  for (int round = 0; round < 5 && !HasFailure(); ++round) {
+    EXPECT_TRUE(MovesTo(carriers_thread_));
+    std::this_thread::sleep_for(120ms);  // Two of the pacer's windows.
+    carrier_.Call([&] {
+      const auto ran = std::make_shared<std::promise<void>>();
+      const std::future<void> done = ran->get_future();
+      rider_.Post([ran] { ran->set_value(); });
+      EXPECT_EQ(done.wait_for(20s), std::future_status::ready);
+    });
+  }
+  carrier_.Call([&] { busy.clear(); });
 }
 
 TEST_F(RideTest, TheRiderLeavesAfterALongTurnOfTheCarrier) {

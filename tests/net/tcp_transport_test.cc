@@ -79,6 +79,28 @@ TEST_F(TransportTest, ANodeOfAnotherClusterGetsNoLink) {
   EXPECT_EQ(accepted_.link, nullptr);
 }
 
+TEST_F(TransportTest, TheStoresSecretAloneGetsNoLinkToANodeWithAPassword) {
+  Serve({.secret = security_.secret, .password = "sesame"});
+  Dial(security_);
+  ASSERT_TRUE(RunUntil([&] { return dialled_.closes == 1 || accepted_.link; }));
+  EXPECT_EQ(accepted_.link, nullptr);
+}
+
+TEST_F(TransportTest, AnOldPeersLinkEndsWithItsWelcome) {
+  const PeerSecurity own{.secret = security_.secret, .patience = 10min, .password = "sesame"};
+  own.old_peers->welcome = OldPeers::Welcome::kEnding;
+  Serve(own);
+  Dial({.secret = security_.secret, .patience = 10min, .versions = {6, 6}});
+  dialled_.link->Send(Bytes::Copy("in time"));
+  ASSERT_TRUE(RunUntil([&] { return accepted_.messages.size() == 1; }));
+  EXPECT_NE(own.old_peers->heard_at.load(), kLongAgo);
+
+  own.old_peers->welcome = OldPeers::Welcome::kNone;
+  dialled_.link->Send(Bytes::Copy("too late"));
+  ASSERT_TRUE(RunUntil([&] { return dialled_.closes == 1; }));
+  EXPECT_EQ(accepted_.messages.size(), 1);
+}
+
 TEST_F(TransportTest, WithNoHandlerLinksAreClosed) {
   Serve(security_);
   acceptor_->OnAccept(PeerService::kRelay, nullptr);

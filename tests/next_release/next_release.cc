@@ -61,7 +61,7 @@ Result<T> Take(const Bytes& bytes, std::string_view news, Sightings& sightings) 
 
 FormatNumber NewestFormat() { return 4; }
 
-PeerVersions OwnPeerVersions() { return {.oldest = 6, .newest = 7}; }
+PeerVersions OwnPeerVersions() { return {.oldest = 6, .newest = 8}; }
 
 Bytes Encode(const ToLeader& message) {
   GrownMessage grown = *Decode<GrownMessage>(Encode<ToLeader>(message));

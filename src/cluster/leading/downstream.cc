@@ -26,6 +26,7 @@ constexpr Duration kSettleTime = 2s;
 constexpr size_t kLargePushBytes = 32 * kKiB;
 // However small the queues are, a link may hold this much. A roster, a few replies and a small
 // record are no sign of a slow follower, and a new link would be sent them again.
+constexpr Duration kOldNodeMemory = 10s;
 constexpr size_t kLeastQueueBytes = 1 * kKiB;
 
 Error NotSettled() {
@@ -393,6 +394,12 @@ Status Downstream::CheckAllRead(FormatNumber format) const {
   RETURN_IF_ERROR(CheckReads(node_.shared.self, format));
   for (const Peer& peer : peers_) {
     if (peer.member) RETURN_IF_ERROR(CheckReads(*peer.member, format));
+  }
+  // A node that fell silent under the leader before has not greeted this one.
+  if (Now() < began_at_ + kOldNodeMemory) {
+    for (const Member& member : node_.shared.recent_members()) {
+      RETURN_IF_ERROR(CheckReads(member, format));
+    }
   }
   if (!settled()) return NotSettled();
   return kOk;

@@ -149,12 +149,21 @@ def test_a_leader_ends_once_its_store_has_become_unsafe(
     ],
     ids=["expired", "may not delete"],
 )
-def test_a_node_ends_if_its_key_stays_refused(
-    proxied_store, proxy, start_cluster, methods, answer, cause
+def test_a_node_whose_key_is_refused_serves_on_until_there_is_a_new_one(
+    proxied_store, proxy, start_cluster, methods, answer, cause, tmp_path, monkeypatch
 ):
+    monkeypatch.setenv("VARVE_ENVIRONMENT_FILE", str(tmp_path / "environment"))
     node = start_cluster(1, store=proxied_store).leader()
+    node.call("PUT", "key", "value")
+    _, ts = node.call("PIN", "LATEST", 600)
     node.call("CONFIG", "SET", "retention", "1s", "checkpoint-interval", "100ms")
+    node.call("CHECKPOINT")
+    node.call("GETAT", ts, "key")
     proxy.intercept = lambda method, _: answer if method in methods else None
+    # They are 2 s apart.
+    wait_until(lambda: node.info()["varve_store_key_refusals"] > 6, "refusals")
+    assert node.call("GETAT", ts, "key")[1][0][0] == b"value"
+    (tmp_path / "environment").write_text("AWS_SESSION_TOKEN=renewed")
     assert node.wait_for_exit() == 1
     assert cause in node.log().splitlines()[-1]
 
@@ -164,7 +173,6 @@ def test_a_node_outlasts_a_store_that_is_read_only(proxied_store, proxy, start_c
     node = start_cluster(1, store=proxied_store).leader()
     ts = node.call("PUT", "key", "value")
     proxy.intercept = lambda method, _: None if method == "GET" else failure(403, "AccessDenied")
-    # It warns every 2 s, and a refusal of its key would end it after 10.
     warning = re.compile(r"warning.* the access key needs .*/probes/")
     wait_until(lambda: len(warning.findall(node.log())) > 7 or node.process.poll(), "warnings")
     assert node.call("GETAT", ts, "key")[1][0][0] == b"value"

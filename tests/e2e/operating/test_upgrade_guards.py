@@ -12,7 +12,6 @@ from s3_proxy import failure
 NEXT = BINARY.with_name("varve-next")
 
 
-@pytest.mark.xfail(reason="journal/bugs/upgrade-forgets-old-node.md")
 def test_new_leader_refuses_an_upgrade_just_after_an_old_node_ran(start_cluster):
     cluster = start_cluster(2, lease=STEADY_LEASE)
     for node in cluster.nodes:
@@ -21,18 +20,17 @@ def test_new_leader_refuses_an_upgrade_just_after_an_old_node_ran(start_cluster)
         node.start()
     leader, heir = cluster.leader(), cluster.follower()
     old = cluster.add_node(never_lead=True)
-    wait_until(lambda: len(heir.call("NODES")) == 3, "the old node to be listed", timeout=10)
+    wait_until(lambda: len(heir.call("NODES")) == 3, "the old node to be listed")
     old.pause()
     try:
-        wait_until(lambda: leader.call("STEPDOWN", heir.name), "a handover", timeout=4)
+        wait_until(lambda: leader.call("STEPDOWN", heir.name), "a handover")
         time.sleep(3)  # A leader refuses every upgrade in its first 2 s.
-        with pytest.raises(redis.ResponseError):
+        with pytest.raises(redis.ResponseError, match=old.name):
             heir.call("UPGRADE", 4)
     finally:
         old.kill()
 
 
-@pytest.mark.xfail(reason="journal/bugs/unfinished-next-backup-locks-store.md")
 def test_backup_follows_a_first_one_that_the_next_release_left_unfinished(
     minio, proxy, start_cluster, tmp_path
 ):
@@ -41,5 +39,13 @@ def test_backup_follows_a_first_one_that_the_next_release_left_unfinished(
     node.call("SET", "k", "v")
     backup = ("backup", "--node", node.address, "--to", f"{minio}/{uuid.uuid4().hex}")
     proxy.answer("PUT", "/tables/", *failure(403, "AccessDenied"))
-    assert varve(*backup, executable=NEXT, check=False, timeout=20).returncode != 0
-    varve(*backup, env=proxy.direct, timeout=15)
+    assert varve(*backup, executable=NEXT, check=False).returncode != 0
+    varve(*backup, env=proxy.direct)
+
+
+def test_this_release_serves_what_the_next_one_restored(start_cluster, new_store):
+    node, backups, restored = start_cluster(1).leader(), new_store(), new_store()
+    node.call("SET", "k", "v")
+    varve("backup", "--node", node.address, "--to", backups)
+    varve("restore", "--from", backups, "--store", restored, executable=NEXT)
+    assert start_cluster(1, store=restored).leader().call("GET", "k") == b"v"

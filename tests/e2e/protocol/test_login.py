@@ -9,6 +9,7 @@ import pytest
 import varve
 from harness import fetch, wait_until
 from harness import varve as run
+from release_data import Release
 from rig.delay import delayed
 from rig.ports import LOOPBACK
 from stand_in import serving
@@ -92,11 +93,10 @@ def test_a_twin_of_a_client_logs_in_through_no_forwarder(nodes):
         twin.start()
 
 
-@pytest.mark.xfail(strict=True, raises=varve.UnavailableError, reason="it looks like a forwarder")
 def test_a_running_client_follows_a_node_that_advertises_another_name(start_cluster, password_file):
     options = {"password_file": password_file, "client_options": {"password": PASSWORD}}
     [node] = start_cluster(1, **options).nodes
-    with varve.connect(node.address, password=PASSWORD, patience=2) as db:
+    with varve.connect(node.address, password=PASSWORD) as db:
         node.options["advertise"] = "localhost"
         node.restart()
         assert db.now() > 0
@@ -126,3 +126,38 @@ def test_a_password_for_a_node_that_has_none_is_refused(start_cluster, password_
     assert (done.returncode, "has none" in done.stderr) == (2, True)
     with pytest.raises(varve.WrongPasswordError, match="has none"):
         varve.connect(node.address, password=PASSWORD)
+
+
+def writes_without_the_password(cluster):
+    """Whether a node that has only the store gets a write in."""
+    leader = cluster.leader()
+    refused = leader.info()["varve_peer_links_failed"]
+    stranger = cluster.add_node(wait=False, never_lead=True)
+    client = stranger.client(password=None)
+
+    def outcome():
+        return leader.info()["varve_peer_links_failed"] > refused + 3 or client.set("odd", "one")
+
+    wait_until(outcome, "a write, or refused links")
+    stranger.kill()
+    return leader.call("DEL", "odd") == 1
+
+
+def test_a_peer_must_know_the_password(start_cluster, password_file):
+    cluster = start_cluster(0, client_options={"password": PASSWORD})
+    cluster.add_node(password_file=password_file)
+    assert not writes_without_the_password(cluster)
+
+
+def test_an_upgraded_cluster_demands_the_password_once_its_store_says_so(
+    start_cluster, password_file, tmp_path
+):
+    store = Release("0.3.0", tmp_path) / "store"
+    cluster = start_cluster(0, store=store, client_options={"password": PASSWORD})
+    nodes = [cluster.add_node(password_file=password_file, never_lead=i > 0) for i in range(2)]
+    assert writes_without_the_password(cluster)
+    (store / "peers-need-password").touch()
+    wait_until(lambda: all("must now prove" in node.log() for node in nodes), "the change")
+    assert not writes_without_the_password(cluster)
+    wait_until(lambda: nodes[1].call("SET", "k", "v"), "a forwarded write")
+    run("verify", "--store", store)

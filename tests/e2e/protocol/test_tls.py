@@ -4,6 +4,8 @@ import contextlib
 import itertools
 import json
 import os
+import re
+import shutil
 import socket
 import ssl
 import subprocess
@@ -14,6 +16,7 @@ import pytest
 from harness import PATIENCE, fetch, varve, wait_until
 from rig.clocks import Clock
 from rig.resp import frame
+from stand_in import serving
 from wire import Wire
 
 MIB = 1 << 20
@@ -32,10 +35,10 @@ def certify(tmp_path):
 
     authority, authority_key = make("authority")
 
-    def options(name, host="IP:127.0.0.1", signed=True):
+    def options(name, host="IP:127.0.0.1", signed=True, days=30):
         signer = ["-CA", authority, "-CAkey", authority_key] if signed else []
         uses = ["-addext", f"subjectAltName={host}", "-addext", "extendedKeyUsage=serverAuth"]
-        certificate, key = make(name, *uses, *signer)
+        certificate, key = make(name, *uses, *signer, "-days", str(days))
         return {"tls_cert": certificate, "tls_key": key, "tls_ca": authority}
 
     return options
@@ -52,12 +55,13 @@ def secured(start_cluster, certify):
     return cluster, context
 
 
-def test_a_node_whose_certificate_has_expired_is_not_ready(start_cluster, certify, tmp_path):
-    clock, options = Clock(tmp_path / "clock"), certify("good")
+@pytest.mark.parametrize("days", [1, 90], ids=["its own", "its issuer's"])
+def test_a_node_whose_certificate_has_expired_is_not_ready(start_cluster, certify, tmp_path, days):
+    clock, options = Clock(tmp_path / "clock"), certify("good", days=days)
     client_options = {"ssl": True, "ssl_ca_certs": str(options["tls_ca"])}
     node = start_cluster(0, client_options=client_options, **options).add_node(prefix=clock.prefix)
     wait_until(lambda: fetch(node.url + "/readyz")[0] == 200)
-    clock.set_wall_error(31 * 24 * 3600)
+    clock.set_wall_error((min(days, 30) + 1) * 24 * 3600)
     assert fetch(node.url + "/readyz") == (503, "certificate expired\n")
 
 
@@ -98,6 +102,78 @@ def test_a_certificate_that_the_system_trusts_is_not_swapped_for_one_that_it_doe
         unsigned[option].replace(options[option])
     wait_until(lambda: "self-signed" in node.log())
     assert node.client().ping()
+
+
+@pytest.mark.parametrize(("host", "name"), [("localhost", "localhost"), ("127.0.0.1", None)])
+def test_a_tool_names_the_server_that_it_wants(certify, host, name):
+    files, names = certify("front"), set()
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(files["tls_cert"], files["tls_key"])
+    context.sni_callback = lambda _, wanted, __: names.add(wanted)
+
+    def greet(connection, *_):
+        with contextlib.suppress(OSError):
+            context.wrap_socket(connection, server_side=True).close()
+
+    with serving(greet) as front:
+        address = f"{host}:{front.server_address[1]}"
+        varve("scan", "--node", address, "--tls-ca", files["tls_ca"], check=False)
+    assert names == {name}
+
+
+def outcome_of_renewal(node, **files):
+    """Whether the node takes up these files."""
+    before = len(node.log())
+    node.pause()
+    for option, text in files.items():
+        node.options[option].write_text(text)
+    node.resume()
+    verdict = re.compile("keeps its old|use the renewed")
+    return wait_until(lambda: verdict.search(node.log(), before))[0] == "use the renewed"
+
+
+@pytest.fixture
+def rotation(start_cluster, certify, tmp_path):
+    """One of two nodes, with files of its own, and a certificate that is its own authority."""
+    options = certify("good")
+    client_options = {"ssl": True, "ssl_ca_certs": str(options["tls_ca"])}
+    cluster = start_cluster(1, client_options=client_options, **options)
+    authority = Path(shutil.copy(options["tls_ca"], tmp_path / "copy.pem"))
+    node = cluster.add_node(**certify("second") | {"tls_ca": authority})
+    wait_until(lambda: len(node.call("NODES")) == 2, "both to join")
+    new = certify("new", signed=False)
+    return node, {option: new[option].read_text() for option in ("tls_cert", "tls_key")}
+
+
+def test_an_authority_is_not_swapped_under_peers_in_one_step(rotation):
+    node, new = rotation
+    assert not outcome_of_renewal(node, tls_ca=new["tls_cert"], **new)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/bad-renewal-replaces-good-certificate.md")
+def test_a_certificate_is_not_taken_up_if_only_its_own_node_trusts_it(rotation):
+    node, new = rotation
+    outcome_of_renewal(node, tls_ca=node.options["tls_ca"].read_text() + new["tls_cert"])
+    assert not outcome_of_renewal(node, **new)
+
+
+def test_an_authority_is_replaced_in_three_steps(rotation):
+    node, new = rotation
+    assert outcome_of_renewal(node, tls_ca=node.options["tls_ca"].read_text() + new["tls_cert"])
+    assert outcome_of_renewal(node, **new)
+    assert outcome_of_renewal(node, tls_ca=new["tls_cert"])
+
+
+def test_a_key_with_a_passphrase_brings_no_prompt(certify, tmp_path):
+    files, locked = certify("x"), tmp_path / "locked.key"
+    lock = ["openssl", "pkey", "-in", files["tls_key"], "-aes128", "-passout", "pass:sesame"]
+    subprocess.run([*lock, "-out", locked], check=True)
+    serve = ["serve", "--store", tmp_path, "--name=x", "--cache-disk=0", "--tls-key", locked]
+    result = varve(
+        *serve, "--tls-cert", files["tls_cert"], check=False, input="", start_new_session=True
+    )
+    assert (result.returncode, "pass phrase" in result.stderr) == (2, False), result
+    assert "cannot load the TLS key" in result.stderr
 
 
 @pytest.mark.parametrize(

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 import varve
 from harness import PATIENCE, wait_until
+from harness import varve as run
 from stand_in import serving, stand_in
 
 
@@ -59,6 +60,7 @@ def test_a_hung_node_is_left_though_another_answers_at_its_address(start_cluster
 def test_a_busy_node_is_waited_for_while_the_others_list_it():
     with stand_in("busy") as busy, stand_in("other") as other, balancer(busy.address) as front:
         other.nodes = [("busy", busy.address, "follower"), ("other", other.address, "leader")]
+        other.script = lambda _: b"-OVERLOADED later"
         busy.script = lambda _: time.sleep(7) or b"*2\r\n:1\r\n*1\r\n*2\r\n$1\r\nv\r\n:1"
         with varve.connect(front.address, patience=0) as db:
             front.target = other.address
@@ -88,6 +90,33 @@ def test_a_pin_is_renewed_though_the_balancer_loses_a_live_node(start_cluster):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the others list it as live")
 def test_a_read_moves_on_though_the_balancer_loses_a_live_node(start_cluster):
     assert ends_though_only_the_balancer_loses_the_node(start_cluster(2), lambda db, _: db.get("k"))
+
+
+def test_a_client_returns_to_the_balancer_if_it_cannot_reach_the_nodes():
+    with stand_in() as front, socket.socket() as closed, pytest.MonkeyPatch.context() as patch:
+        closed.bind(("", 0))
+        port = closed.getsockname()[1]
+        front.nodes = [(f"n{i}", f"127.0.0.{i}:{port}", "leader") for i in range(2, 22)]
+        replies = [b"-LAGGING now", b"*2\r\n:1\r\n*1\r\n*2\r\n$1\r\nv\r\n:1"]
+        front.script = lambda _: replies.pop(0)
+        dial, dialled = socket.create_connection, []
+        patch.setattr(
+            socket, "create_connection", lambda to, *how: dialled.append(to[1]) or dial(to, *how)
+        )
+        with varve.connect(front.address) as db:
+            assert db.get("k").value == b"v"
+    assert dialled.count(port) == 1
+
+
+def test_a_tool_tries_a_balancer_again_if_its_first_node_fails(start_cluster):
+    node, closed = start_cluster(1).leader(), []
+
+    class FailFirst(Passage):
+        def handle(self):
+            super().handle() if closed else closed.append(True)
+
+    with serving(FailFirst) as front:
+        front.target, front.cut_off = node.address, None
+        run("scan", "--node", front.address)

@@ -41,6 +41,7 @@ class Connection(redis.Connection):
 
     _sock: socket.socket
     node_name: str | None = None
+    accepted = False  # By whatever listens at its address.
 
     def __init__(
         self, host: str, port: int, access: Access, greeting_seconds: float, extra_seconds: float
@@ -81,6 +82,7 @@ class Connection(redis.Connection):
 
     def _connect(self) -> socket.socket:
         opened = socket.create_connection((self.host, self.port), self._greeting_seconds)
+        self.accepted = True
         opened.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # After a plain close, the kernel would go on sending an abandoned write for minutes.
         opened.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)

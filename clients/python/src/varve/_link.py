@@ -13,11 +13,15 @@ import redis
 from . import errors
 from ._clock import ClusterClock
 from ._connection import Access, Connection
+from ._login import ReferralError
 from ._packing import Deadline, pack
 from .values import Word, parse_info, parse_nodes
 
 # How much of the timeout passes before a silent node is asked whether it still runs.
 _SHARE_BEFORE_PING = 2 / 3
+# These change nothing, so two nodes may work on one at once.
+_READS = ("GETAT", "RANGE", "HISTORY", "DIGEST", "NOW", "PINS", "NODES", "INFO")
+_COPY_POLL_SECONDS = 0.05
 
 Limit = Callable[[], float]  # Gives the seconds that are left.
 
@@ -47,6 +51,33 @@ class Identity:
             )
 
 
+class _Copy:
+    """A second copy of a read. One that fails is forgotten, since the first may yet succeed."""
+
+    def __init__(self) -> None:
+        self.connection: Any = None
+        self.replies: list[Any] = []
+
+    def loses_to(self, first: Any, seconds: float) -> bool:
+        """Whether `first` has something to read within `seconds`, and before this has its reply."""
+        end = time.monotonic() + seconds
+        while self.connection and time.monotonic() < end:
+            if first.can_read(_COPY_POLL_SECONDS):
+                return True
+            try:
+                if self.connection.can_read():
+                    self.replies.append(self.connection.read_response())
+                    return False
+            except redis.RedisError:
+                self.close()
+        return bool(first.can_read(max(end - time.monotonic(), 0)))
+
+    def close(self) -> None:
+        if self.connection:
+            self.connection.disconnect()
+        self.connection = None
+
+
 class Link:
     """Any thread may use it. Each request has a connection to itself."""
 
@@ -56,6 +87,8 @@ class Link:
             raise ValueError(f"a node's address is HOST:PORT, not {address!r}")
         self.address = address
         self.advertised = False  # Whether a node has given it as its own, unlike a balancer's.
+        self.accepts = False  # Whether anything took its latest connection.
+        self.referral = ""  # What the node here has lately said that it advertises instead.
         self.clock = ClusterClock()  # As this node tells it.
         self._place = parts.hostname, parts.port
         self._access = access
@@ -82,7 +115,11 @@ class Link:
                 connection.open(self.address if self.advertised else "")
                 self._greet(connection)
             except redis.RedisError as error:
+                if isinstance(error, ReferralError):
+                    self.referral = error.address
                 raise self._translate(error, errors.UnreachableError) from None
+            finally:
+                self.accepts = connection.accepted
             connection.limit()
             on_failure.pop_all()
         return connection
@@ -133,21 +170,38 @@ class Link:
             if not sent:
                 connection.disconnect()
 
-    def await_reply(self, connection: Any, seconds: float, on_alive: Callable[[], None]) -> None:
-        """Waits up to `seconds` past the timeout, for as long as the node shows that it runs."""
+    def await_reply(
+        self, connection: Any, words: Sequence[Word], seconds: float, on_alive: Callable[[], None]
+    ) -> Any:
+        """The reply to `words`, which have been sent.
+
+        It waits up to `seconds` past the timeout, for as long as the node shows that it runs. A
+        balancer may have lost a node that runs, so any other that answers gets a copy of a read.
+        """
         timeout = self._access.timeout
         end = time.monotonic() + timeout + seconds
-        with contextlib.ExitStack() as on_failure:
+        greeting_seconds = timeout * (1 - _SHARE_BEFORE_PING)
+        may_copy = words[0] in _READS
+        with contextlib.ExitStack() as on_failure, contextlib.closing(_Copy()) as copy:
             on_failure.callback(connection.disconnect)
             try:
-                while not connection.can_read(timeout * _SHARE_BEFORE_PING):
+                while not copy.loses_to(connection, timeout * _SHARE_BEFORE_PING):
+                    if copy.replies:
+                        self.drop_idle()  # They may lead the same way.
+                        return copy.replies[0]
                     if time.monotonic() >= end:
                         raise redis.TimeoutError("it runs, but has not replied in time")
-                    self._check_alive(connection.node_name, timeout * (1 - _SHARE_BEFORE_PING))
+                    same = self._check_alive(connection.node_name, greeting_seconds)
                     on_alive()
+                    if may_copy and not same and not copy.connection:
+                        with contextlib.suppress(errors.VarveError):
+                            other = self.open(0, greeting_seconds)
+                            self.send(other, words)
+                            copy.connection = other
             except redis.RedisError as error:
                 raise self._translate(error, NoReplyError) from None
             on_failure.pop_all()
+        return self.receive(connection)
 
     def receive(self, connection: Any, limit: Limit | None = None) -> Any:
         reusable = False
@@ -186,8 +240,8 @@ class Link:
         connection.node_name = info.get("varve_name")
         self.clock.read(info)
 
-    def _check_alive(self, name: str | None, seconds: float) -> None:
-        """Behind a balancer another node may answer, and is asked whether this one is live."""
+    def _check_alive(self, name: str | None, seconds: float) -> bool:
+        """False if another node answers, as behind a balancer, and says that this one is live."""
         try:
             other = self.open(0, seconds)
             same = other.node_name == name
@@ -196,6 +250,7 @@ class Link:
             raise NoReplyError(str(error)) from None
         if not same and all(node.name != name for node in parse_nodes(reply)):
             raise NoReplyError(f"no answer from {self.address}: {name} is no longer live")
+        return bool(same)
 
     def _translate(
         self, error: redis.RedisError, broken: type[errors.UnreachableError]

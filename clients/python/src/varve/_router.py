@@ -59,6 +59,7 @@ class Router:
             self._links[address].advertised = True
         self._left_out_since: dict[str, float] = {}
         self._current = self._links[addresses[0]]
+        self._in_turn: Link | None = None
         self._next_discovery = 0.0
         self._closed = False
 
@@ -115,8 +116,8 @@ class Router:
                 if not busy_seconds:
                     return link.exchange(connection, words)
                 link.send(connection, words)
-                link.await_reply(connection, busy_seconds, _nothing if tried else attempts.restart)
-                return link.receive(connection)
+                on_alive = _nothing if tried else attempts.restart
+                return link.await_reply(connection, words, busy_seconds, on_alive)
             except errors.VarveError as error:
                 if not isinstance(error, _CURABLE):
                     # An address that refuses the password may now be another cluster's.
@@ -155,8 +156,7 @@ class Router:
             if all(map(is_own, unread)):
                 if unread and not self._closed:
                     try:
-                        link.await_reply(unread[0], LONGEST_READ_SECONDS, _nothing)
-                        return link.receive(unread.pop())
+                        return link.await_reply(unread.pop(), words, LONGEST_READ_SECONDS, _nothing)
                     except _CURABLE as error:
                         if can_shrink and isinstance(error, errors.OverloadedError):
                             raise
@@ -195,13 +195,30 @@ class Router:
 
     def _leave(self, failed: Link) -> None:
         with self._lock:
+            if failed.referral:
+                self._add(failed.referral)
             if self._current is failed:
-                links = list(self._links.values())
-                self._current = links[(links.index(failed) + 1) % len(links)]
+                self._current = self._after(failed)
                 self._next_discovery = 0.0
                 self._left_out_since.clear()
                 if self._current is not failed:
                     failed.drop_idle()
+
+    def _after(self, failed: Link) -> Link:
+        """The next in turn, or the balancer after a node that a firewall may be hiding."""
+        links = list(self._links.values())
+        for link in links:
+            if link.accepts and not link.advertised and not failed.accepts:
+                return link
+        place = links.index(self._in_turn if self._in_turn in links else failed)
+        later = links[place + 1 :] + links[: place + 1]
+        self._in_turn = next((link for link in later if link is not failed), failed)
+        return self._in_turn
+
+    def _add(self, advertised: str) -> None:
+        with contextlib.suppress(ValueError):  # One bad address costs only its own node.
+            found = Link(advertised, self._access, self._identity)
+            self._links.setdefault(advertised, found).advertised = True
 
     def _refresh(self, link: Link, greeting_seconds: float, limit: Limit | None) -> None:
         if time.monotonic() < self._next_discovery:
@@ -218,9 +235,7 @@ class Router:
             now = time.monotonic()
             self._next_discovery = now + _DISCOVERY_SECONDS
             for node in nodes:
-                with contextlib.suppress(ValueError):  # One bad address costs only its own node.
-                    found = Link(node.address, self._access, self._identity)
-                    self._links.setdefault(node.address, found).advertised = True
+                self._add(node.address)
             left_out = self._links.keys() - listed - self._given - {self._current.address}
             if not any(node.role == "leader" for node in nodes):  # The node is cut off, or new.
                 left_out.clear()

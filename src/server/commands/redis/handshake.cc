@@ -58,13 +58,14 @@ Status RunLogin(Call call) {
   const LoginTerms terms{std::exchange(client.challenge, {}), std::string(request[1]),
                          std::string(request[2])};
   if (terms.node_challenge.empty()) return Invalid("send LOGIN alone first, for a challenge");
-  if (!terms.address.empty() && terms.address != client.service.node.self().client_address) {
-    return MakeError(ErrorCode::kUnavailable, "this is not the node that advertises {}",
-                     Quoted(terms.address));
+  const bool right = SameSecret(request[3], terms.ClientProof(password));
+  const std::string& own = client.service.node.self().client_address;
+  if (right && !terms.address.empty() && terms.address != own) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "this is not the node that advertises {}, but {} (proof {})",
+                     Quoted(terms.address), own, terms.ReferralProof(password, own));
   }
-  if (LogInIf(SameSecret(request[3], terms.ClientProof(password)), call)) {
-    call.reply.Bulk(terms.NodeProof(password));
-  }
+  if (LogInIf(right, call)) call.reply.Bulk(terms.NodeProof(password));
   return kOk;
 }
 

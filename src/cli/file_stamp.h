@@ -1,0 +1,25 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <initializer_list>
+#include <string>
+
+#include <fmt/format.h>
+
+namespace varve {
+
+// Changes whenever one of the files does. Empty if one is a pipe, which cannot be read again.
+inline std::string StampOfFiles(std::initializer_list<std::string> files) {
+  std::string stamp;
+  for (const std::string& file : files) {
+    struct stat state{};
+    if (stat(file.c_str(), &state) != 0) continue;
+    if (!S_ISREG(state.st_mode)) return {};
+    stamp += fmt::format("{} {} {}.{};", state.st_ino, state.st_size, state.st_ctim.tv_sec,
+                         state.st_ctim.tv_nsec);
+  }
+  return stamp;
+}
+
+}  // namespace varve
