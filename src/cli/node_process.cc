@@ -174,10 +174,16 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(cache_, Cache::Open(*store_, identity.id, cache));
   if (!cache.directory.empty()) ledger_ = LedgerIn(cache.directory);
   read_ahead_ = std::make_unique<ReadAheadPool>(cache.memory_bytes);
+  const auto find_place = [this] {
+    return FindPlace(*store_, options_.store.url, std::string(kIdentityName));
+  };
+  CO_ASSIGN_OR_RETURN(const auto place,
+                      co_await OutwaitMisses<std::optional<StorePlace>>(*store_, find_place));
   const Storage storage{.store = &*owned_store_,
                         .cache = cache_.get(),
                         .cluster = identity.id,
-                        .read_ahead = read_ahead_.get()};
+                        .read_ahead = read_ahead_.get(),
+                        .place = place};
   protocol_.Call([&] {
     node_ = std::make_unique<Node>(
         NodeEnvironment{.storage = storage,
@@ -191,6 +197,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                         .ledger = ledger_.get(),
                         .host_clock = OpenHostClock(),
                         .trust_clock = options_.trust_clock,
+                        .trust_host_clock = options_.trust_host_clock,
                         .store_answers = [this] { return owned_store_->answers(); },
                         .on_light_work = [this](bool light) { ride_.Allow(light); },
                         .on_fatal = [this](const Error& error) { failure_.Set(error); }},
