@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include <random>
 #include <ranges>
 #include <thread>
@@ -399,6 +401,26 @@ TEST(S3, SmallGetsAreServedWhileLargeOnesStall) {
   EXPECT_TRUE(store.Get("manifest").ok());
   EXPECT_LE(server.connections(), 2 + 2 + 1) << "two, their second copies, and the small one";
   EXPECT_FALSE(first.ready());
+}
+
+TEST(S3, RequestsThatStallKeepWithinTheStoresShareOfDescriptors) {
+  const MockS3 server([](const MockS3::Request&) { return Response{Response::kStall}; });
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit low{.rlim_cur = 1024, .rlim_max = usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low), 0);
+  BlockingStore store = Connect();
+  setrlimit(RLIMIT_NOFILE, &usual);
+  std::vector<Future<Result<Bytes>>> gets;
+  for (int i = 0; i < 200; ++i) {
+    gets.push_back(store.async().Get("table", {.size = 5}));
+    for (const Lane lane : {Lane::kLog, Lane::kClient, Lane::kBulk}) {
+      gets.push_back(store.async().Get("table", {.lane = lane}));
+      std::ignore = store.async().Exists("table", lane);
+    }
+  }
+  std::this_thread::sleep_for(800ms);
+  EXPECT_LE(server.connections(), 1024 / 8 + 96);
 }
 
 TEST(S3, WaitingGetsThatNobodyWantsAreNeverSent) {

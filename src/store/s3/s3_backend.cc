@@ -210,10 +210,7 @@ class S3Backend : public Backend {
                  {.bounds = tuning.uploads, .hedged = true}),
         bulk_uploads_(settings, *endpoint_, expiry_, tuning_, {.bounds = tuning.bulk_uploads}),
         bulk_(settings, *endpoint_, expiry_, tuning_, {.bounds = tuning.bulk}) {
-    // Each request under way holds a descriptor.
-    const size_t threads =
-        std::clamp<size_t>(StoreDescriptors() / tuning.pieces.concurrency, 1, tuning.piece_threads);
-    while (pieces_.size() < threads) {
+    while (pieces_.size() < tuning.piece_threads) {
       channels_.push_back(&pieces_.emplace_back(
           settings, *endpoint_, expiry_, tuning_,
           S3Channel::Options{.bounds = tuning.pieces, .hedged = true, .newest_first = true}));
@@ -361,7 +358,7 @@ Result<std::unique_ptr<Backend>> OpenS3Backend(const std::string& url, const Sto
     return value == nullptr ? "" : value;
   };
   ASSIGN_OR_RETURN(const S3Settings settings, S3Settings::Parse(url, environment));
-  return std::make_unique<S3Backend>(settings, tuning);
+  return std::make_unique<S3Backend>(settings, tuning.FittedTo(StoreDescriptors()));
 }
 
 }  // namespace varve
