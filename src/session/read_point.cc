@@ -32,6 +32,19 @@ struct Currency {
   bool timed = false;
 };
 
+// The end of the log says nothing of a record that is on its way, whose writes count as
+// acknowledged at their deadlines. But those are later than the newest batch (F13).
+bool IsYoung(const View& view, Instant arrived) {
+  if (PLANTED_BUG("end_of_log_settles_writes")) return true;
+  const Freshness& freshness = view.freshness;
+  if (freshness.store_date == Timestamp{}) return false;
+  const Timestamp closed = view.applied_ts() + view.state->timeline.spans.back().store.least;
+  const Duration age = std::max(freshness.StoreDateAt(arrived) - closed,
+                                view.EstimateTime(arrived).steady() - view.applied.steady());
+  // The store's dates may be whole seconds, which a client allows for.
+  return age <= kMaxLag + kDeadlineSlack / 2;
+}
+
 Currency Assess(const View& view, Instant arrived, Instant now, bool counts_freezes) {
   const Freshness& freshness = view.freshness;
   const bool proved = arrived < freshness.proved_at;
@@ -39,10 +52,13 @@ Currency Assess(const View& view, Instant arrived, Instant now, bool counts_free
   const bool in_touch = view.Lag(now) <= kMaxLag;
   if (counts_freezes || PLANTED_BUG("frozen_clock_trusted")) {
     return {.latest = proved || arrived < freshness.promise.until,
-            .recent = in_touch && (complete || Elapsed(freshness.complete_at, now) <= kMaxLag),
+            .recent = in_touch && (complete || Elapsed(freshness.complete_at, now) <= kMaxLag) &&
+                      (Elapsed(freshness.proved_at, arrived) <= kMaxLag || IsYoung(view, arrived)),
             .timed = freshness.fresh_at != kLongAgo};
   }
-  return {.latest = proved, .recent = in_touch && complete, .timed = in_touch && complete};
+  return {.latest = proved,
+          .recent = in_touch && complete && (proved || IsYoung(view, arrived)),
+          .timed = in_touch && complete};
 }
 
 // Until then, the newest batch is as old as the failover was long.

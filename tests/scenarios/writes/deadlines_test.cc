@@ -77,6 +77,35 @@ TEST_P(LateLanding, EndsRecentReadsOnceTheDeadlineIsTooOld) {
   ExpectOnEachNode(When::Recent(), "booked");
 }
 
+TEST_P(LateLanding, EndsRecentReadsOnAFollowerThatWasFrozenPastTheDeadline) {
+  const Commit booking = Booking(1s);
+  TestNode& follower = cluster_.follower();
+  const SimStore::Trap stall(cluster_.store(), Creates("log/", leader_), Fate::kFail);
+  auto write = leader_.SubmitAsync(booking);
+  cluster_.RunFor(50ms);
+  leader_.Freeze();
+  GetParam().trust_clock ? follower.Freeze() : follower.FreezeWithClock();
+  cluster_.RunFor(1100ms + kDeadlineSlack + kMaxLag);
+  follower.Thaw();
+  EXPECT_EQ(follower.Get("k", When::Recent()), "LAGGING");
+}
+
+TEST_P(LateLanding, EndsRecentReadsThoughAThawedLeaderRepliesBeforeItKnowsOfItsFreeze) {
+  const Commit booking = Booking(1s);
+  TestNode& follower = cluster_.follower();
+  const SimStore::Trap stall(cluster_.store(), Creates("log/", leader_), Fate::kFail);
+  auto write = leader_.SubmitAsync(booking);
+  cluster_.RunFor(50ms);
+  Freeze();
+  cluster_.store().SetCutOff(leader_.name(), true);
+  cluster_.RunFor(1min);
+  leader_.process().StepWallClock(-1min);
+  leader_.Thaw();
+  cluster_.RunFor(800ms);
+  leader_.Kill();
+  EXPECT_EQ(follower.Get("k", When::Recent()), "LAGGING");
+}
+
 TEST_P(LateLanding, HoldsUpReadsOnALeaderThatWasFrozenPastTheDeadline) {
   const Commit booking = Booking(5s);
   const SimStore::Trap stall(cluster_.store(), Creates("log/", leader_), Fate::kFail);
