@@ -24,4 +24,4 @@ A leader that misses the newest roots writes its own below them, and then collec
 | Read all roots, and take the latest checkpoint | Hundreds of gets, and a late create can still replace the one good root. |
 | **Anchors** | Chosen. A root is first written under its checkpoint's name. All writers of a name mean the same, and it is deleted only below a settled root, which has its own. |
 
-A search lists the anchors beside its looks, at most once in 2 s. A miss of an anchor gives an older root, which costs time. No model has anchors yet.
+A search lists the anchors beside its looks, at most once in 2 s. A miss of an anchor gives an older root, which costs time.

@@ -19,7 +19,7 @@ mtype = {
   L3_GATE, L3_GATE_AFTER_SYNC, L3_GATE_AFTER_START,
   L5_CUT, L5_CUT_AFTER_SLOT,
   L6_CLAIM_FIRST, L6_NO_NUMBER_LEFT_OUT, L6_SLOT_ABSENT, L6_STARTS_ABSENT,
-  L6_SYNC, L6_SAME_CLAIMS, L6_TAIL_EXISTS,
+  L6_SYNC, L6_SAME_CLAIMS, L6_TAIL_EXISTS, L6_SAME_STAMPS,
   L8_ONE_CLAIM, L8_DOOR_ABSENT, L8_DOOR_FIRST, L8_OWN_CLAIM
 };
 
@@ -73,7 +73,7 @@ inline act_on(n, slot) {
 #ifdef DIRECTORY
 #define read(name) d_step { see(name); when(!LACKS(O1_DURABLE_READ), sync(name)) }
 #else
-#define read(name) see(name)
+#define read(name) d_step { see(name); stamp(name) }
 #endif
 
 /* Gets and listings may leave anything out, so a reader may stop anywhere and miss any start. */
@@ -170,10 +170,10 @@ inline shut_door() {
 #define SAME_CLAIM(n) (shown[CLAIM(n)] == claims[n] || LACKS(L6_SAME_CLAIMS) && shown[CLAIM(n)])
 #define IN_DOUBT(slot) ((slot) >= FIRST_IN_DOUBT(epoch, last))
 
-/* It may have been lost, and have landed again since the door's answer. */
+/* It may have been lost, and have landed again since the door's answer. Its stamp shows that. */
 inline find_again(n, slot) {
   d_step {
-    (asked & BIT(n)) ->
+    (asked & BIT(n)) && (SAME_STAMP(NAME(epoch, slot)) || LACKS(L6_SAME_STAMPS)) ->
     asked = asked - BIT(n);
     when(!LACKS(L6_TAIL_EXISTS), see(NAME(epoch, slot)))
   }

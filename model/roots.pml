@@ -1,4 +1,4 @@
-/* Finding, writing and deleting roots (L4, L7, L10, G1, G4).
+/* Finding, writing and deleting roots (L4, L7, L10, L14, G1, G4).
  *
  * The promise: a search never gives a checkpoint older than one by which anything had been deleted
  * when it began. So the other models may take the newest root's cut to be one rising number.
@@ -27,7 +27,7 @@ mtype = {
   L4_MILESTONES_STAY, L4_MILESTONE_BEFORE_DELETE,
   L7_MILESTONE_ABSENT, L7_MILESTONE_LAST, L7_ROOT_BY_EXISTS,
   L10_GATE, L10_GATE_AFTER_SEARCH, L10_SETTLED, L10_FAILURE_UNSETTLES, L10_START_CONFIRMED,
-  L10_NO_GAP, G1_ROOT_BEFORE_DELETES, G4_SETTLED, CREATES_OUTLAST_LATER_DELETES,
+  L10_NO_GAP, G1_ROOT_BEFORE_DELETES, G4_SETTLED, L14_ANCHOR_FIRST,
   UNSETTLED_ROOT_GOES_BACK, SETTLED_ROOT_REPLACED, DELETED_ROOT_WRITTEN, CANDIDATE_COLLECTS
 };
 
@@ -50,13 +50,21 @@ byte swept_by;      /* The highest root by which roots have been deleted. */
 bool kept[NUMBERS];
 byte each; /* Scratch, and 0 between steps. */
 inline sync() { d_step { for (each : 1 .. ROOTS) { kept[each] = shown[each] } each = 0 } }
+/* The latest checkpoint that has a durable anchor. Stores with no such cuts have no anchors. */
+byte anchored;
+#define anchor(checkpoint) when(!LACKS(L14_ANCHOR_FIRST), anchored = MAX(anchored, checkpoint))
 #else
 #define sync() skip
+#define anchored 0
+#define anchor(checkpoint) skip
 #endif
 
 #define DELETED(n) ((n) < swept_by && ((n) != MILESTONE(n) || LACKS(L4_MILESTONES_STAY)) && \
                     (MILESTONE(n) <= swept_by || LACKS(L4_MILESTONE_BEFORE_DELETE)))
 #define ABSENT(n) (!shown[n] || DELETED(n))
+
+/* What a search gives. Without L10_NO_GAP it shows the roots of a release that wrote no anchors. */
+#define FOUND (LACKS(L10_NO_GAP) -> CHECKPOINT(root) : MAX(CHECKPOINT(root), anchored))
 
 #define own_epoch (_pid + 1)
 #define is_own (number > 0 && number == last_written)
@@ -85,7 +93,7 @@ inline search() {
   :: atomic { GATE_OPEN || LACKS(L10_GATE) -> if :: read_later_root() :: true fi }
   :: GATE_OPEN && LACKS(L10_GATE_AFTER_SEARCH) -> atomic { read_later_root() }
   fi;
-  d_step { FIRST_LOOK -> stale = CHECKPOINT(root) < deleted_by }
+  d_step { FIRST_LOOK -> stale = FOUND < deleted_by }
   d_step { LAST_LOOK -> assert(!stale) }
 }
 
@@ -114,6 +122,7 @@ inline make_durable() {
 inline write_next() {
   d_step {
     number < ROOTS && (GATE_OPEN || LACKS(L10_GATE) || LACKS(L10_GATE_AFTER_SEARCH)) ->
+    anchor(mine);
     sent[number + 1] = sent[number + 1] | (1 << NEXT_ROOT);
     when(LACKS(G1_ROOT_BEFORE_DELETES) && is_own, deleted_by = MAX(deleted_by, mine))
   }
@@ -156,11 +165,11 @@ active [LEADERS] proctype Leader() {
 }
 
 /* A candidate that finds the store full has no create answered, so it cannot sync the root that it
- * deletes by. It relies on the store not to keep a delete and lose an earlier create. */
+ * deletes by. A power cut may keep the deletes and lose the root, but not the root's anchor. */
 #ifdef POWER_CUTS
-#define SURVIVES(n) (kept[n] || LACKS(CREATES_OUTLAST_LATER_DELETES))
+#define MAY_DELETE(n) (kept[n] || !LACKS(L10_NO_GAP))
 #else
-#define SURVIVES(n) true
+#define MAY_DELETE(n) true
 #endif
 
 active proctype Candidate() {
@@ -169,7 +178,7 @@ active proctype Candidate() {
   :: atomic {
        read_later_root();
        reach(CANDIDATE_COLLECTS, SETTLED(root) && CHECKPOINT(root) > deleted_by);
-       when(SURVIVES(number) && (SETTLED(root) || LACKS(G4_SETTLED)), collect());
+       when(MAY_DELETE(number) && (SETTLED(root) || LACKS(G4_SETTLED)), collect());
        number = 0;
        root = 0
      }
@@ -199,7 +208,7 @@ active proctype Searcher() {
          for (root : 0 .. ROOT(CHECKPOINTS, true)) {
            if
            :: (WAS_SENT(number, root) || number + root == 0) && NEXT_ABSENT && MILESTONE_ABSENT ->
-              assert(CHECKPOINT(root) >= deleted_by);
+              assert(FOUND >= deleted_by);
               reach(UNSETTLED_ROOT_GOES_BACK, root == 0 && WAS_SENT(number, ROOT(1, false)));
               reach(SETTLED_ROOT_REPLACED,
                     deleted_by == 1 && !SETTLED(root) && WAS_SENT(number, ROOT(1, true)))

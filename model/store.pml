@@ -29,6 +29,18 @@ byte cut;
 
 #define see(name) shown[name] = sent[name]
 
+/* One cut needs no stamps, so those searches do without. */
+#if POWER_CUTS > 1
+byte stamped[NAMES]; /* A bit for each node that has read the object since it was last lost. */
+#define stamp(name) stamped[name] = stamped[name] | (1 << _pid)
+#define unstamp(name) stamped[name] = 0
+#define SAME_STAMP(name) (stamped[name] & (1 << _pid))
+#else
+#define stamp(name) skip
+#define unstamp(name) skip
+#define SAME_STAMP(name) true
+#endif
+
 #ifdef POWER_CUTS
 byte kept[NAMES]; /* The bytes that are sure to survive a power cut. */
 byte each;        /* Scratch, and 0 between steps. */
@@ -54,7 +66,7 @@ proctype Power() {
        do
        :: d_step { each < NAMES && shown[each] == kept[each] -> each++ }
        :: each < NAMES && shown[each] != kept[each] ->
-          if :: shown[each] = kept[each] :: kept[each] = shown[each] fi
+          if :: shown[each] = kept[each]; unstamp(each) :: kept[each] = shown[each] fi
        :: each == NAMES -> break
        od;
        each = 0

@@ -1,8 +1,8 @@
 # With a drive of MinIO down, a killed leader can leave no leader
 
-State: open
+State: fixed, in epochs with latches
 
-Cost: none
+Cost: a failed read at the end of the log is followed by a search for later epochs
 
 The second independent review of the operator's tools found it, on four drives with `EC:1` and one of them down. One kill in about twenty left
 no leader until the drive was back. The closed connection had cut MinIO's commit short, and the record lay on two of the three live drives. That is
@@ -21,5 +21,8 @@ With an empty drive in its place, MinIO purged the record.
 
 A test on real drives was dropped: with a file in the drive's place, MinIO purged the record at once in one run and after a moment in another.
 
-Tests, in `tests/e2e/durability/test_failed_drives.py`: `test_a_record_on_too_few_drives_is_explained_and_ends_with_the_repair`, and
-`test_a_record_on_too_few_drives_does_not_hold_up_a_failover`, which is expected to fail.
+**Fix.** [Marks](../latches.md) are that second object, and starts need no fence. A node that cannot read the next record now takes its mark's word that the log ends there.
+A record whose mark is raised is still awaited.
+
+Tests: `HalfWrittenRecord`, and in `tests/e2e/durability/test_failed_drives.py`, `test_a_record_on_too_few_drives_does_not_hold_up_a_failover` and
+`test_an_acknowledged_record_on_too_few_drives_is_explained_and_awaited`.

@@ -36,4 +36,7 @@ is now 1 s, since 2 s misses the promise of a failover in a little over one leas
 
 Records of under 64 KiB leave in one piece with their headers, so a pause cannot split those.
 
-Tests: `test_a_locked_slot_is_explained` in `tests/e2e/durability/test_failed_drives.py`. `test_a_locked_slot_does_not_hold_up_a_failover` in the same file is expected to fail.
+[Marks](../latches.md) gave the evidence that was lacking. A node whose read of the next record has waited 0.25 s now reads its mark, and goes on if that is down. It asks for the record again only after 3 s,
+since each such request holds a connection. What is left is a lock on the mark or the gate itself, or on an acknowledged record, which a server of a pool holds as it dies.
+
+Tests: `HalfWrittenRecord`, and `test_a_locked_slot_does_not_hold_up_a_failover` in `tests/e2e/durability/test_failed_drives.py`. `HalfWrittenRecord.OpenBugHoldsUpAFailoverIfItsMarkIsLocked` is expected to fail.

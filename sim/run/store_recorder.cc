@@ -228,6 +228,10 @@ bool StoreRecorder::WasSlow(const Request& request) const {
 
 bool StoreRecorder::IsGarbled(const Request& get, const Bytes& bytes) const {
   if (get.options.changes) return !Unseal<uint64_t>(deployment_.cluster_id(), get.name, bytes).ok();
+  // A stamp says the same thing twice.
+  if (get.options.stamp && plan_.store.may_misplace) {
+    return bytes.view() != fmt::format("{0},{0}", bytes.view().substr(0, bytes.size() / 2));
+  }
   const std::optional<Bytes> object = get.object ? get.object : deployment_.store().Read(get.name);
   return object &&
          bytes != object->Slice(std::min(get.options.offset, object->size()), get.options.size);

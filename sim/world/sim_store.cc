@@ -250,14 +250,15 @@ Task<Status> SimStore::Create(Request& request, const std::string& name, const B
                               Lane lane) {
   if (lane == Lane::kBulk && conditions_.bulk_delay > 0s) co_await Sleep(conditions_.bulk_delay);
   CO_RETURN_IF_ERROR(co_await FindRoom(bytes));
-  const auto [object, is_new] =
-      objects_.try_emplace(name, Object{.bytes = bytes, .modified = Date()});
+  const auto [object, is_new] = objects_.try_emplace(
+      name, Object{.bytes = bytes, .modified = Date(), .power_cuts = power_cuts_});
   const bool was_hidden = hidden_.erase(name) > 0;
   if (!is_new && (was_hidden || (conditions_.replace_rate > 0 &&
                                  world_.random().Chance(conditions_.replace_rate)))) {
     object->second.bytes = bytes;
   } else if (!is_new) {
-    co_await Travel();
+    if (!conditions_.may_misplace) co_await Travel();
+    if (conditions_.may_misplace) CO_RETURN_IF_ERROR(co_await Sync(request, name, 0));
     co_return MakeError(ErrorCode::kExists, "{} exists", name);
   }
   co_return co_await Sync(request, name, bytes.size());
@@ -289,10 +290,16 @@ bool SimStore::Gives(const std::string& name) const {
 
 Task<Status> SimStore::Sync(Request& request, const std::string& name, size_t bytes) {
   const uint64_t power_cuts = power_cuts_;
+  std::set<std::string> names = found_unsynced_;
+  names.insert(name);
   co_await Travel(bytes);
   if (request.fate == Fate::kHoldSync) co_await Hold(request);
   if (power_cuts != power_cuts_ || !request.client->alive()) co_return Unavailable();
-  if (const auto found = objects_.find(name); found != objects_.end()) found->second.synced = true;
+  for (const std::string& each : names) {
+    if (const auto found = objects_.find(each); found != objects_.end())
+      found->second.synced = true;
+    found_unsynced_.erase(each);
+  }
   co_return kOk;
 }
 
@@ -314,9 +321,13 @@ Task<Result<Bytes>> SimStore::Get(const std::string& name, GetOptions options) {
     co_return MakeError(ErrorCode::kNotFound, "{} is missing from the store", name);
   }
   Object& object = found->second;
-  object.synced |= options.durable;
-  const Bytes part =
-      object.bytes.Slice(std::min(options.offset, object.bytes.size()), options.size);
+  Bytes part = object.bytes.Slice(std::min(options.offset, object.bytes.size()), options.size);
+  if (conditions_.may_misplace) {
+    if (options.durable && !object.synced) found_unsynced_.insert(name);
+    if (options.stamp) part = Bytes(fmt::format("{0},{0}", object.power_cuts));
+  } else {
+    object.synced |= options.durable;
+  }
   co_await Travel(part.size());
   co_return part;
 }
@@ -386,6 +397,7 @@ void SimStore::SetUnreadable(const std::string& name, bool unreadable) {
 
 void SimStore::CutPower(double loss) {
   ++power_cuts_;
+  found_unsynced_.clear();
   for (auto& [name, object] : objects_) {
     if (!object.synced && object.before && world_.random().Chance(loss / 2)) {
       object = {.bytes = *object.before, .synced = true, .modified = object.modified};

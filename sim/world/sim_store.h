@@ -76,6 +76,7 @@ struct StoreFilter {
 
 // An object store that does all that Store's contract allows. An object is unsynced from when it
 // appears until its create finishes or a durable get finds it, and for good if its writer dies.
+// As on MinIO, with `may_misplace` one that was found is synced only by the next create.
 class SimStore {
  public:
   // Gives the chosen requests a fate for as long as it lives. Holds last until Release.
@@ -155,6 +156,8 @@ class SimStore {
     std::optional<Timestamp> modified;
     // What an unsynced overwrite has replaced. A power cut brings it back, or destroys both.
     std::optional<Bytes> before;
+    uint64_t power_cuts =
+        0;  // Before it appeared. A real cut takes long enough to change its date.
   };
 
   struct Deleted {
@@ -210,6 +213,7 @@ class SimStore {
   std::list<Trap*> traps_;
   std::set<std::string> cut_off_;
   std::set<std::string> unreadable_;
+  std::set<std::string> found_unsynced_;
   std::set<std::string, std::less<>> hidden_;
   std::map<std::string, Duration> delays_;
   std::map<std::string, Link> links_;

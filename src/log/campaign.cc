@@ -58,7 +58,8 @@ Task<Status> Campaign::Claim() {
   const LogPosition end = tailer_.next();
   const auto claim_exists = store_.Exists(ClaimName(cluster_, epoch_.number), Lane::kLog);
   // A listing can add nothing to what a mark has shown.
-  const bool proved = tailer_.last_latches() && tailer_.tail_is_proved();
+  const bool proved =
+      tailer_.last_latches() && (tailer_.tail_is_proved() || tailer_.next_is_unreadable());
   if (!proved && !PLANTED_BUG("lost_record_taken_for_tail")) {
     CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());
   }
@@ -101,7 +102,7 @@ Task<Status> Campaign::CheckClaim() {
 }
 
 // MinIO shows an object before it has synced it, but has synced all once it answers any create. So
-// whatever is found both before the door is written and after it is durable.
+// whatever has the same stamp before the door is written and after it is durable.
 Task<Status> Campaign::Seal() {
   const LogPosition end = tailer_.next();
   const std::optional<Latches> latches = tailer_.last_latches();
@@ -115,6 +116,7 @@ Task<Status> Campaign::Seal() {
   const Future<Status> gate_closed = Start(scope, CloseGate(end, latches));
   const std::string door = DoorName(cluster_, epoch_.number);
   const Future<Result<bool>> door_exists = store_.Exists(door, Lane::kLog);
+  const auto stamping = Start(scope, tailer_.StampUnconfirmed());
   CO_ASSIGN_OR_RETURN(const std::vector<Bytes> skipped, co_await ReadSkippedClaims(end));
   CO_ASSIGN_OR_RETURN(const bool ends, co_await EndsAt(end));
   if (stage_ == Stage::kClaimed) {
@@ -124,6 +126,7 @@ Task<Status> Campaign::Seal() {
   }
   if (!ends && !PLANTED_BUG("sealed_before_claim")) co_return Dispute(end);
   CO_RETURN_IF_ERROR(co_await gate_closed);
+  CO_ASSIGN_OR_RETURN(const std::vector<Bytes> stamps, co_await stamping);
 
   const Future<Result<bool>> proof = Start(scope, ProveEnd(end, latches));
   const Future<Result<Root>> newest = Start(scope, roots_.Newest());
@@ -132,15 +135,17 @@ Task<Status> Campaign::Seal() {
     CO_RETURN_IF_ERROR(written);
   }
   const auto skipped_again = Start(scope, ReadSkippedClaims(end));
-  const Future<Status> records = Start(scope, tailer_.ForgetVanished());
+  const auto stamping_again = Start(scope, tailer_.StampUnconfirmed());
   if (!PLANTED_BUG("claim_not_read_back")) CO_RETURN_IF_ERROR(co_await CheckClaim());
   CO_ASSIGN_OR_RETURN(const std::vector<Bytes> still_skipped, co_await skipped_again);
-  CO_RETURN_IF_ERROR(co_await records);
+  CO_ASSIGN_OR_RETURN(const std::vector<Bytes> later_stamps, co_await stamping_again);
   CO_ASSIGN_OR_RETURN(const Root root, co_await newest);
   CO_ASSIGN_OR_RETURN(const bool proved, co_await proof);
   // A collected slot looks absent too (L5).
   const bool passed = root.confirmed >= end.slot && !PLANTED_BUG("collected_slot_taken_for_tail");
-  if (stage_ != Stage::kPastDoor || passed || still_skipped != skipped || tailer_.next() != end) {
+  const bool synced = still_skipped == skipped &&
+                      (later_stamps == stamps || PLANTED_BUG("resent_record_taken_for_synced"));
+  if (stage_ != Stage::kPastDoor || passed || !synced || tailer_.next() != end) {
     co_return kOk;
   }
   if (!proved) co_return Dispute(end);
@@ -173,7 +178,9 @@ Task<Result<bool>> Campaign::EndsAt(LogPosition end) {
   if (PLANTED_BUG("absence_taken_from_get"))
     co_return !(co_await store_.Get(RecordName(end), {})).ok();
   std::vector<Future<Result<bool>>> looks;
-  looks.push_back(store_.Exists(RecordName(end), Lane::kLog));
+  if (trusts_absence_ || !tailer_.next_is_unreadable()) {
+    looks.push_back(store_.Exists(RecordName(end), Lane::kLog));
+  }
   for (int64_t number = end.epoch.number + 1; number < epoch_.number; ++number) {
     looks.push_back(store_.Exists(StartName(cluster_, number), Lane::kLog));
   }

@@ -27,6 +27,12 @@ constexpr Duration kProgressInterval = 2s;
 
 constexpr Duration kLongestPushGap = 1s;
 
+// MinIO holds every request for a record while an upload of it hangs. A read that takes this long
+// may be one of those,
+constexpr Duration kLockPatience = 250ms;
+// and then the next is put off, or they would soon take every connection.
+constexpr Duration kLockedPause = 3s;
+
 // How many records to ask for, after a poll that read `records` of `bytes` in all.
 int64_t NextReadAhead(int64_t records, size_t bytes, Duration took) {
   const size_t carried = bytes * (kPollTime / 1ms) / std::max<int64_t>(took / 1ms, 1);
@@ -109,10 +115,10 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
   const bool asks_peers = read_ahead_ == kMaxReadAhead && cache_ != nullptr;
   const bool far_behind = asks_peers && StoreHas({first.epoch, first.slot + kMaxReadAhead});
   TaskScope scope;
-  std::vector<Future<Result<Record>>> reads;
+  std::vector<Promise<Result<Record>>> reads;
   for (Slot slot = first.slot; slot < first.slot + read_ahead_ && !ahead_.contains(slot);
        slot = slot + 1) {
-    reads.push_back(Start(scope, Read({first.epoch, slot}, far_behind)));
+    scope.Spawn(ReadInto(reads.emplace_back(), {first.epoch, slot}, far_behind));
   }
   // These are for the next poll. They go beside the reads, or a node that is near the end of a busy
   // log would read too slowly ever to find it.
@@ -129,7 +135,10 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
   LogPosition position = first;
   size_t bytes = 0;
   for (const auto& read : reads) {
-    Result<Record> record = co_await read;
+    TaskScope watch;
+    if (last_latches()) watch.Spawn(GiveUpIfLocked(read, position));
+    Result<Record> record = co_await read.future();
+    watch.Cancel();
     if (record.ok()) bytes += record->bytes();
     Result<Found> found = co_await Accept(position, std::move(record), asked_at, reached_then);
     // A log that has been seen to grow will have as many more by the next poll.
@@ -181,6 +190,26 @@ Task<Done> Tailer::LookFor(LogPosition position) {
   co_return {};
 }
 
+Task<> Tailer::ReadInto(Promise<Result<Record>> read, LogPosition position, bool far_behind) {
+  if (position == locked_ && Now() < locked_until_ && unmarked_ == position) {
+    read.Set(NotGiven(RecordName(position)));
+  } else {
+    read.Set(co_await Read(position, far_behind));
+  }
+}
+
+// The read must have outlasted one of the mark that began well after it.
+Task<> Tailer::GiveUpIfLocked(Promise<Result<Record>> read, LogPosition position) {
+  for (Duration patience = kLockPatience;; patience *= 2) {
+    co_await Sleep(patience);
+    if (position != next_) co_return;
+    if (co_await IsNextUnmarked()) break;
+  }
+  locked_ = position;
+  locked_until_ = Now() + kLockedPause;
+  read.Set(NotGiven(RecordName(position)));
+}
+
 // Only the store can say that a record is missing or damaged.
 Task<Result<Record>> Tailer::Read(LogPosition position, bool far_behind) {
   const std::string name = RecordName(position);
@@ -206,7 +235,18 @@ Task<Result<Tailer::Found>> Tailer::Accept(LogPosition position, Result<Record> 
                                            Instant asked_at, Extent reached_then) {
   // A push may have overtaken this read, or a start ended its epoch.
   if (position != next_) co_return Found::kMore;
+  unreadable_.reset();
   if (read.Is(ErrorCode::kNotFound)) co_return co_await OnMissing(asked_at, reached_then);
+  // A record whose upload was cut short may never be readable. Nobody needs it unless it is marked.
+  if (read.Is(ErrorCode::kUnavailable) && last_latches() && position.slot > confirmed_) {
+    unmarked_.reset();
+    const Result<Found> found = co_await OnMissing(asked_at, reached_then);
+    if (found.ok() && (*found == Found::kCollected || next_ != position)) co_return found;
+    if (found.ok() && unmarked_ == position) {
+      unreadable_ = position;
+      co_return found;
+    }
+  }
   CO_RETURN_IF_ERROR(read);
   Append(*std::move(read));
   Deliver();
@@ -272,9 +312,18 @@ Task<bool> Tailer::IsProvedEnd() {
   if (!latches) co_return true;
   TaskScope scope;
   const auto gate = Start(scope, ReadLatch(store_, cluster_, LatchName(latches->gate)));
-  const Result<bool> marked = co_await IsMarked(store_, cluster_, *latches, next_.slot);
+  const bool unmarked = co_await IsNextUnmarked();
   const Result<uint64_t> closed = co_await gate;
-  co_return marked.ok() && !*marked && closed.ok() && *closed == 0;
+  co_return unmarked&& closed.ok() && *closed == 0;
+}
+
+Task<bool> Tailer::IsNextUnmarked() {
+  const LogPosition position = next_;
+  const std::optional<Latches> latches = last_latches();
+  if (!latches) co_return false;
+  const Result<bool> marked = co_await IsMarked(store_, cluster_, *latches, position.slot);
+  unmarked_ = marked.ok() && !*marked ? std::optional(position) : std::nullopt;
+  co_return unmarked_.has_value();
 }
 
 Status Tailer::Follow(std::vector<Record> starts) {
@@ -340,20 +389,25 @@ Task<Result<Record>> Tailer::ReadListed(LogPosition position) {
                       RecordName(position));
 }
 
-Task<Status> Tailer::ForgetVanished() {
+Task<Result<std::vector<Bytes>>> Tailer::StampUnconfirmed() {
   const LogPosition end = next_;
-  std::vector<std::pair<LogPosition, Future<Result<bool>>>> looks;
-  looks.reserve(unconfirmed_.size());
+  const GetOptions options{.lane = Lane::kLog, .size = 1, .durable = true, .stamp = true};
+  std::vector<std::pair<LogPosition, Future<Result<Bytes>>>> gets;
+  gets.reserve(unconfirmed_.size());
   for (const auto& [record, read_at] : unconfirmed_) {
-    looks.emplace_back(record.from(), store_.Exists(NameOf(cluster_, record), Lane::kLog));
+    gets.emplace_back(record.from(), store_.Get(NameOf(cluster_, record), options));
   }
-  for (const auto& [position, look] : looks) {
-    CO_ASSIGN_OR_RETURN(const bool exists, co_await look);
-    if (exists || position.slot <= confirmed_) continue;
-    if (next_ == end) GoBackTo(position);
-    break;
+  std::vector<Bytes> stamps;
+  for (const auto& [position, get] : gets) {
+    const Result<Bytes> stamp = co_await get;
+    if (!stamp.Is(ErrorCode::kNotFound)) {
+      CO_ASSIGN_OR_RETURN(stamps.emplace_back(), stamp);
+    } else if (position.slot > confirmed_) {
+      if (next_ == end) GoBackTo(position);
+      break;
+    }
   }
-  co_return kOk;
+  co_return stamps;
 }
 
 std::optional<Latches> Tailer::last_latches() const {

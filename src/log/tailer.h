@@ -63,8 +63,9 @@ class Tailer {
   // Whether the latches bear out that nothing had been confirmed from the next slot on.
   Task<bool> IsProvedEnd();
 
-  // Goes back to the first unconfirmed record that a power cut has taken from the store, if any.
-  Task<Status> ForgetVanished();
+  // Gives the store's stamps of the unconfirmed records. It goes back to the first of them that a
+  // power cut has taken, if any.
+  Task<Result<std::vector<Bytes>>> StampUnconfirmed();
 
   // Delivers this node's own start, and all before it. Its gate has been found open since it was
   // written. False if the tailer must first read on.
@@ -91,6 +92,8 @@ class Tailer {
   bool has_gap() const { return reached().Covers(next_) || failure_; }
   // After a poll that found the tail, whether nothing beyond it had been acknowledged.
   bool tail_is_proved() const { return tail_is_proved_; }
+  // Whether the store will not say what is in the next slot, and only its mark ends the log there.
+  bool next_is_unreadable() const { return unreadable_ == next_; }
   // Everything acknowledged before this has been delivered, by the store's evidence alone (F4).
   Instant fresh_at() const { return fresh_at_; }
 
@@ -123,7 +126,10 @@ class Tailer {
   // Whether LookFor has found this record in the store, or a later one of its epoch.
   bool StoreHas(LogPosition position) const;
   Task<Done> LookFor(LogPosition position);
+  Task<> ReadInto(Promise<Result<Record>> read, LogPosition position, bool far_behind);
+  Task<> GiveUpIfLocked(Promise<Result<Record>> read, LogPosition position);
   Task<Result<Record>> Read(LogPosition position, bool far_behind);
+  Task<bool> IsNextUnmarked();
   Task<Result<Found>> Accept(LogPosition position, Result<Record> read, Instant asked_at,
                              Extent reached_then);
   Task<Result<Record>> ReadListed(LogPosition position);
@@ -162,6 +168,11 @@ class Tailer {
   std::optional<Behind> behind_;
   std::deque<Absence> absences_;
   bool tail_is_proved_ = false;
+  // What was last found of the next slot's mark, and of its record.
+  std::optional<LogPosition> unmarked_;
+  std::optional<LogPosition> unreadable_;
+  LogPosition locked_;
+  Instant locked_until_ = kLongAgo;
   Instant fresh_at_ = kLongAgo;
   std::optional<Error> failure_;
 };

@@ -35,6 +35,9 @@ struct GetOptions {
   bool durable = false;
   // For an object that is overwritten. It is sent as Exists is, and no cache gives it.
   bool changes = false;
+  // A server that cannot make a get durable then gives, in place of the bytes, when the object was
+  // written. So the result differs once it has been lost and has landed again.
+  bool stamp = false;
 };
 
 // How many copies of a request the store may have been sent. All but one of them may yet land.

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "catalog/identity.h"
 #include "log/epochs.h"
 #include "sim/world/sandbox.h"
 
@@ -181,6 +182,34 @@ TEST_F(CampaignTest, LooksForTheEndAgainIfTheOldGateMayHaveOpenedMeanwhile) {
   Release(door);
   ExpectToWinOnlyAfterReadingOn();
   EXPECT_THAT(node_.applied(), ElementsAre(1, 3));
+}
+
+TEST_F(CampaignTest, BuildsOnNoRecordThatWasLostAndHasLandedAgainUnsynced) {
+  objects_.conditions().may_misplace = true;
+  objects_.Write(std::string(kBackupIdName), {});  // Or the search for roots would await an id.
+  const std::string name = RecordName(first_.position);
+  const SimStore::Trap unsynced(objects_, {StoreOp::kCreate, name}, Fate::kHoldSync);
+  const auto send = [&] {
+    std::ignore = box_.store().Create(name, SealRecord(kCluster, first_), Lane::kLog);
+    box_.RunFor(kSettlingTime);
+  };
+  send();
+  SimStore::Trap door = node_.Trap(door_);
+  SimStore::Trap latches = node_.Trap(std::string(kLatchPrefix));
+  node_.Stand();
+  // As if this had come before any write of the candidate's.
+  objects_.CutPower();
+  objects_.Remove(name);
+  Release(latches);
+  send();
+  SimStore::Trap start = node_.Trap(start_);
+  Release(door);
+  objects_.CutPower();
+  Release(start);
+
+  ASSERT_FALSE(objects_.Read(name));
+  EXPECT_EQ(*node_.Finish(), Outcome::kReadOn);
+  EXPECT_THAT(node_.applied(), IsEmpty());
 }
 
 TEST_F(CampaignTest, GoesOnWithAClaimWhoseAnswerWasLost) {

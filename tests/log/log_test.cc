@@ -104,7 +104,7 @@ TEST_F(LogTest, CandidateGoesBackToARecordThatAPowerCutHasTaken) {
   EXPECT_EQ(*ReadToEnd(), Found::kTail);
   box_.objects().Remove(RecordName({kOld, {2}}));
   box_.objects().Remove(StartName(kCluster, kNew.number));
-  ASSERT_TRUE(box_.Run(tailer_.ForgetVanished()).ok());
+  ASSERT_TRUE(box_.Run(tailer_.StampUnconfirmed()).ok());
   EXPECT_EQ(tailer_.next(), (LogPosition{kOld, {2}}));
   EXPECT_THAT(delivered_, IsEmpty());
 }

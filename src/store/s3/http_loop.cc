@@ -103,6 +103,7 @@ class Transfer {
                                       std::max<time_t>(curl_getdate(Header("Date"), nullptr), 0));
     response.resent = sends_ > 1;
     response.server = Header("Server");
+    response.modified = Header("Last-Modified");
     response.expiration = Header("X-Amz-Expiration");
     if (status >= 300) response.region = Header("X-Amz-Bucket-Region");
     if (request_.method == "HEAD") {

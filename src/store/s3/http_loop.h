@@ -37,6 +37,7 @@ struct HttpResponse {
   int status = 0;
   Bytes body;
   Timestamp date;               // The server's, or zero.
+  std::string modified;         // When the object was written.
   std::string server;           // Its name for itself, if it gives one.
   bool has_request_id = false;  // S3 servers give one, and a proxy's own answer has none.
   std::string error_code;    // MinIO names its error in a header, for want of a body, after a HEAD.

@@ -35,13 +35,14 @@ Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions o
   S3Request request{.method = "GET", .key = channel.settings().prefix + name};
   const bool ranged = options.offset != 0 || options.size != GetOptions::kToEnd;
   if (ranged) request.headers["range"] = RangeHeader(options);
-  if (options.changes) request.headers["cache-control"] = "no-cache";
+  if (options.changes || options.stamp) request.headers["cache-control"] = "no-cache";
   const S3Answer answer = co_await channel.Call(request, std::move(abandoned));
   // The log takes kNotFound to mean that the object does not exist. A 404 from a proxy, or for a
   // missing bucket, does not show that.
   if (answer.code == "NoSuchKey") co_return MakeError(ErrorCode::kNotFound, "{} is missing", name);
   if (answer.http.status == 416) co_return Bytes();
   if (!answer.ok()) co_return answer.Explain(channel.settings(), request);
+  if (options.stamp) co_return Bytes(answer.http.modified);
 
   const Bytes& body = answer.http.body;
   if (!ranged || answer.http.status == 206) co_return body.Slice(0, options.size);

@@ -38,16 +38,29 @@ def stuck_node(proxied_store, proxy, start_cluster):
     return follower
 
 
-def test_a_record_on_too_few_drives_is_explained_and_ends_with_the_repair(stuck_node, proxy):
-    node = stuck_node
+def test_an_acknowledged_record_on_too_few_drives_is_explained_and_awaited(
+    proxied_store, proxy, start_cluster
+):
+    node = start_cluster(1, store=proxied_store).leader()
+    records = []
+
+    def note(method, path):
+        if method == "PUT" and "/log/" in path:
+            records.append(path)
+
+    proxy.intercept = note
+    node.call("PUT", "key", "value")
+    node.kill()
+    proxy.intercept = lambda _, path: failure(503, "SlowDownRead") if path in records else None
+    node.start(wait=False)
     wait_until(lambda: "Bring that drive back, or replace it" in node.log(), "the advice")
     proxy.intercept = lambda *_: None
     assert wait_until(lambda: node.call("GET", "key")) == b"value"
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it may hold acknowledged writes")
 def test_a_record_on_too_few_drives_does_not_hold_up_a_failover(stuck_node):
     expect_to_lead(stuck_node)
+    assert wait_until(lambda: stuck_node.call("GET", "key")) == b"value"
 
 
 def test_a_minio_that_takes_under_a_second_is_served(proxied_store, proxy, start_cluster):
@@ -97,7 +110,6 @@ def test_a_locked_slot_is_explained(proxied_store, proxy, start_cluster):
     wait_until(lambda: follower.call("PUT", "key", "value"), "a write")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a locked name may hold a record")
 def test_a_locked_slot_does_not_hold_up_a_failover(proxied_store, proxy, start_cluster):
     with next_slot_locked(start_cluster(2, store=proxied_store), proxy) as follower:
         expect_to_lead(follower)

@@ -49,6 +49,21 @@ TEST_F(HiddenRoots, ThatComeBackAboveALaterLeadersStopNoNodeFromStarting) {
   EXPECT_GT(store_.Names(kRootPrefix).back(), hidden.rbegin()->first);
 }
 
+// A candidate cannot sync a full MinIO, and so may delete by a root that a power cut then takes.
+TEST_F(HiddenRoots, ThatAreLostAfterTheirDeletesCostNoData) {
+  const std::string last_kept = store_.Names(kRootPrefix).back();
+  const std::string manifest = store_.Names(kManifestPrefix).back();
+  cluster_.Put("k", "new");
+  CollectWithoutStragglers(cluster_);
+  WaitUntilCollected(cluster_, manifest);
+  cluster_.CutPower();
+  for (const std::string& name : store_.Names(kRootPrefix)) {
+    if (name > last_kept) store_.Remove(name);
+  }
+  RestartAll(cluster_);
+  EXPECT_EQ(cluster_.follower().Get("k"), "new");
+}
+
 TEST_F(HiddenRoots, LeaveNoAnchorsToPileUp) {
   cluster_.Cycle(10);
   cluster_.RunFor(5s);

@@ -1,0 +1,55 @@
+// MinIO may hold or fail every request for a record whose upload was cut short (L12).
+#include <gtest/gtest-spi.h>
+
+#include "tests/scenarios/stories.h"
+
+namespace varve::sim {
+namespace {
+
+class HalfWrittenRecord : public testing::TestWithParam<Fate> {
+ protected:
+  HalfWrittenRecord() { cluster_.Put("k", "old"); }
+
+  TestCluster cluster_{{.node = {.trust_clock = false}, .like_minio = true}};
+  SimStore& store_ = cluster_.store();
+  TestNode& old_ = cluster_.leader();
+  TestNode& follower_ = cluster_.follower();
+};
+
+TEST_P(HalfWrittenRecord, HoldsUpNoFailoverAndNoStart) {
+  const SimStore::Trap upload(store_, Creates("log/", old_), Fate::kHold);
+  WaitUntilCaught(cluster_, upload);
+  const SimStore::Trap reads(store_, {StoreOp::kGet, upload.caught().front()}, GetParam());
+  old_.Kill();
+  EXPECT_EQ(Outcome(follower_.Submit(Write(OpKind::kPut, "k", "new"))), "OK");
+  old_.Restart();
+  for (TestNode& node : cluster_.nodes()) EXPECT_EQ(node.Get("k"), "new");
+}
+
+TEST_P(HalfWrittenRecord, IsNotConfusedWithOneThatWasAcknowledged) {
+  old_.Isolate();
+  SimStore::Trap reads(store_, {.op = StoreOp::kGet, .prefix = "log/"}, GetParam());
+  old_.Put("k", "new");
+  old_.Kill();
+  cluster_.RunFor(1min);
+  EXPECT_EQ(follower_.Get("k"), "LAGGING");
+  reads.Release();
+  EXPECT_EQ(cluster_.leader().Get("k"), "new");
+}
+
+TEST_P(HalfWrittenRecord, OpenBugHoldsUpAFailoverIfItsMarkIsLocked) {
+  const SimStore::Trap upload(store_, Creates("log/", old_), Fate::kHold);
+  WaitUntilCaught(cluster_, upload);
+  const SimStore::Trap reads(store_, {StoreOp::kGet, std::string(kLatchPrefix)}, GetParam());
+  old_.Kill();
+  const std::string outcome = Outcome(follower_.Submit(Write(OpKind::kPut, "k", "new")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "OK"), "outcome");
+}
+
+INSTANTIATE_TEST_SUITE_P(ReadsOfIt, HalfWrittenRecord, testing::Values(Fate::kFail, Fate::kHold),
+                         [](const auto& fate) {
+                           return fate.param == Fate::kFail ? "Fail" : "Hang";
+                         });
+
+}  // namespace
+}  // namespace varve::sim
