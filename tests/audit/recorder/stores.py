@@ -138,7 +138,7 @@ class Minio:
 
     def _start(self) -> None:
         # The settings that docs/stores.md asks for, and that the guarantees assume.
-        settings = {"MINIO_FS_OSYNC": "on", "MINIO_IDLE_TIMEOUT": "1s"}
+        settings = {"MINIO_FS_OSYNC": "on"}
         command = self._server.command(self._data, "minio", **settings)
         log = self._data.parent / "minio.log"
         self._process = launch(STORE, command, {"HOME": str(self._data)}, log)
