@@ -11,5 +11,6 @@ Records that were already under way at the moment of the rollback can still be a
 
 **What is left.** If files are deleted one by one under a running leader, a heartbeat can land meanwhile and be spared. The gap then lies behind a record that has been found, and only the look every 100 ms may see it.
 The removal of a second of records lost 3 writes in one run of 12, which fits that, though it was not traced. To see every such gap, each commit would have to look for the whole log since the cut.
+Even that would not do: a record that goes just after its look leaves the same replies and the same store as one that goes just after the acknowledgement, which no writer can prevent.
 
 **Test.** `Rollback.OfOneRecordFailsTheVeryNextCreate` and `Rollback.OfARecordThatLandedAfterTheNextIsSeen`. `Rollback.ThatSparesARecordWhichLandedMeanwhileFailsTheNextCreate` is expected to fail.

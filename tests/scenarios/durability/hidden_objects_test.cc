@@ -1,4 +1,6 @@
 // A store like MinIO says "not found" of objects that it has. That costs only time (O6, L12, L13).
+#include <gtest/gtest-spi.h>
+
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -45,6 +47,19 @@ TEST_F(HiddenObjects, DoNotCutTheLogShort) {
   old_.Kill();
   HideNew({kLogPrefix});
   ExpectNewcomerToWaitFor("last");
+}
+
+TEST_F(HiddenObjects, OpenBugCutTheLogShortIfOldWritesAreRepeatedToo) {
+  cluster_.RunFor(100ms);
+  before_ = store_.Names();
+  std::map<std::string, Bytes> writes;
+  for (const std::string& name : store_.Names(kLatchPrefix)) writes[name] = *store_.Read(name);
+  old_.Put("lock", "last");
+  old_.Kill();
+  HideNew({kLogPrefix});
+  for (const auto& [name, bytes] : writes) store_.Write(name, bytes);
+  const std::string value = cluster_.AddNode().Get("lock");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "last"), "value");
 }
 
 TEST_F(HiddenObjects, DoNotMakeAUsedStoreLookNew) {
