@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Cost: none
+Cost: a new authority takes three steps, or a restart
 
 **Found by** a model-made test of [the fix for renewals](renewed-certificate-ignored.md).
 
@@ -10,6 +10,10 @@ Cost: none
 
 **Fix.** If the old certificate is trusted, the new one must be.
 
-**Open,** with no test. A new certificate is checked only against the new authority, which peers may lack. A self-signed one's dates are not checked, and a key with a passphrase brings a prompt.
+**Later fixes.** A node with peers takes new files only if they and its old ones accept each other, unless the old have expired. Dates are checked for a self-signed certificate too, which has no test.
+A key with a passphrase is refused: another model-made test showed that OpenSSL's prompt hung the main thread of a node with a terminal. It also found that `/readyz` looked only at the first certificate of a chain.
 
-**Test.** `test_a_certificate_that_the_system_trusts_is_not_swapped_for_one_that_it_does_not`.
+**Open.** If only one node's `--tls-ca` is given a new authority, that node then takes a certificate from it. Its own files cannot show what peers trust. A trial link to a peer could, and was not tried.
+
+**Tests.** In `tests/e2e/protocol/test_tls.py`: `test_a_certificate_that_the_system_trusts_is_not_swapped_for_one_that_it_does_not`, `test_an_authority_is_not_swapped_under_peers_in_one_step`,
+`test_a_key_with_a_passphrase_brings_no_prompt` and `test_a_node_whose_certificate_has_expired_is_not_ready`. `test_a_certificate_is_not_taken_up_if_only_its_own_node_trusts_it` is expected to fail.

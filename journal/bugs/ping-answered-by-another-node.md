@@ -1,8 +1,8 @@
 # Behind a balancer, a client waited for minutes on a hung node
 
-State: partly fixed
+State: fixed for reads
 
-Cost: a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node
+Cost: a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node. Behind a balancer, a slow read may run on two nodes.
 
 **Found by** a tester of the clients, with a balancer that routes by `/readyz` and leaves open connections alone.
 
@@ -13,7 +13,10 @@ Cost: a `NODES` in place of a `PING` for each 4 s that a request waits, if the s
 **Fix.** Each connection notes its node's name from the `INFO` that it already reads. If the second one has reached another, that node is asked whether the first is among the live ones.
 Counting only the same node's answer was the first idea. It would end every long read after 6 s behind a balancer that prefers idle nodes.
 
-**What is left.** A tester of that fix found the same wait where the name stays listed: when only the balancer is cut off from the node, or the node is replaced under its name.
+**What that left.** A tester of that fix found the same wait where the name stays listed: when only the balancer is cut off from the node, or the node is replaced under its name.
 From the client that looks just like a busy node. Python's `REPIN` never waits for memory, so it now moves on after the plain timeout, and a snapshot keeps its pin.
 
-**Tests.** `tests/e2e/python_client/test_balancer.py`, where one is expected to fail, and `ClientTest.AnotherNodesAnswerCountsOnlyIfItListsTheSilentOne`.
+**The second fix.** The client need not tell the two apart. Once another node answers at the address, it gets a copy of the read, and the first reply wins. A copy that fails is forgotten, so a busy node is still
+waited for. A command that changes something, such as `checkpoint`, gets no copy, and can still wait out its limit.
+
+**Tests.** `tests/e2e/python_client/test_balancer.py`, `ClientTest.AnotherNodesAnswerCountsOnlyIfItListsTheSilentOne` and `ClientTest.AnotherNodeBehindABalancerAnswersACopyOfASilentRead`.

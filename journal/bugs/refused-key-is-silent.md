@@ -8,4 +8,6 @@ The list of known bugs had both. With an expired key the cluster stopped while `
 
 After any refusal of its key, a node now runs small trials, which create, get and delete. If they are refused for 10 s it names the cause and exits with 1, so that its service starts it with the current key.
 
-Tests: `test_a_node_ends_if_its_key_stays_refused` and `test_a_node_outlasts_a_passing_refusal_of_its_key` in `tests/e2e/durability/test_unsafe_stores.py`.
+That exit [caused an outage of its own](expired-key-stops-every-node.md), and now waits for a new key.
+
+Tests: `test_a_node_whose_key_is_refused_serves_on_until_there_is_a_new_one` and `test_a_node_outlasts_a_passing_refusal_of_its_key` in `tests/e2e/durability/test_unsafe_stores.py`.

@@ -1,8 +1,8 @@
 # An unfinished first backup by the next release shuts this one out
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: after a later release's `restore`, its new format needs an `UPGRADE`
 
 **Found by** a model-made test of the operator's tools.
 
@@ -10,6 +10,6 @@ Cost: none yet
 
 **Cause.** `WriteFirstRoot` gives checkpoint 0 the newest format that the tool reads, and not the cluster's.
 
-No fix has been tried.
+**Fix.** Only `init` uses the newest format. `restore` had the same mistake.
 
-**Test.** `test_backup_follows_a_first_one_that_the_next_release_left_unfinished`.
+**Test.** `test_backup_follows_a_first_one_that_the_next_release_left_unfinished` and `test_this_release_serves_what_the_next_one_restored`.

@@ -1,8 +1,8 @@
 # `UPGRADE` forgets an old node when the lead moves
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: for 10 s, a new leader also refuses for an old node that left up to 10 minutes ago
 
 **Found by** a model-made test of the operator's tools.
 
@@ -10,6 +10,6 @@ Cost: none yet
 
 **Cause.** `Downstream::CheckAllRead` knows only the peers that have greeted this leader, and waits just 2 s for them.
 
-No fix has been tried.
+**Fix.** In its first 10 s, a leader also checks the members that it knew as a follower. One that has only just started knows only those that were live then.
 
 **Test.** `test_new_leader_refuses_an_upgrade_just_after_an_old_node_ran`.

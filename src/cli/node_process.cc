@@ -147,6 +147,21 @@ Task<Status> NodeProcess::KeepTryingStore() {
       [this] { return EnvironmentStamp() != environment_stamp_; });
 }
 
+Task<OldPeers*> NodeProcess::OpenTransport(Identity identity, std::unique_ptr<Listener> listener) {
+  const PeerSecurity security{
+      .secret = identity.secret, .tls = options_.server.tls, .password = options_.server.password};
+  if (!identity.no_old_peers && !security.password.empty()) {
+    co_await LookForPeersMark(*store_, *security.old_peers);
+  }
+  protocol_.Call([&] {
+    transport_ = std::make_unique<TcpTransport>(std::move(listener), security,
+                                                std::map{std::pair{PeerService::kCache, &sharing_},
+                                                         {PeerService::kProof, &proofs_},
+                                                         {PeerService::kDeputy, &proofs_}});
+  });
+  co_return security.old_peers.get();
+}
+
 Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
   const auto is_miss = [](const Error& error) { return error.code == ErrorCode::kNotFound; };
@@ -158,17 +173,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   const Tuning tuning{
       .fan_out = options_.fan_out,
       .compress_from_nodes = ports.peer->endpoint().IsLoopback() ? kManyLocalNodes : 1};
-  const PeerSecurity security{
-      .secret = identity.secret, .tls = options_.server.tls, .password = options_.server.password};
-  if (!identity.no_old_peers && !security.password.empty()) {
-    co_await LookForPeersMark(*store_, *security.old_peers);
-  }
-  protocol_.Call([&] {
-    transport_ = std::make_unique<TcpTransport>(std::move(ports.peer), security,
-                                                std::map{std::pair{PeerService::kCache, &sharing_},
-                                                         {PeerService::kProof, &proofs_},
-                                                         {PeerService::kDeputy, &proofs_}});
-  });
+  OldPeers* old_peers = co_await OpenTransport(identity, std::move(ports.peer));
   CacheOptions cache = options_.cache;
   cache.peers = {transport_.get(), &sharing_, ports.self.peer_address};
   CO_ASSIGN_OR_RETURN(cache_, Cache::Open(*store_, identity.id, cache));
@@ -218,7 +223,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   protocol_.Call([this] { node_->Inform(std::bind_front(NoteIn, std::ref(*owned_store_))); });
   if (note_) watches_.Spawn(KeepNote(/*checked=*/note_is_read));
   watches_.Spawn(
-      WatchOldPeers(*owned_store_, *security.old_peers, [this] { return node_->view()->leading; }));
+      WatchOldPeers(*owned_store_, *old_peers, [this] { return node_->view()->leading; }));
   co_await AwaitReplay(*node_);
 
   // Until now clients were refused, and so went elsewhere. A write that had waited at the port for

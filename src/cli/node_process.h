@@ -50,6 +50,8 @@ class NodeProcess {
 
  private:
   Task<Result<Identity>> CheckStore();
+  // The transport keeps what this gives alive.
+  Task<OldPeers*> OpenTransport(Identity identity, std::unique_ptr<Listener> listener);
   Task<Status> CheckNote();
   Task<> KeepNote(bool checked);
 

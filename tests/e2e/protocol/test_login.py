@@ -161,3 +161,12 @@ def test_an_upgraded_cluster_demands_the_password_once_its_store_says_so(
     assert not writes_without_the_password(cluster)
     wait_until(lambda: nodes[1].call("SET", "k", "v"), "a forwarded write")
     run("verify", "--store", store)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only certificates can hide it")
+def test_a_stock_clients_password_is_not_seen_on_its_way(nodes, free_port, connect):
+    seen = bytearray()
+    ends = (LOOPBACK, free_port), (LOOPBACK, nodes[0].port)
+    with delayed(*ends, lambda: 0, edit=lambda piece: seen.extend(piece) or piece):
+        connect(free_port)("AUTH", PASSWORD)
+    assert PASSWORD.encode() not in seen
