@@ -23,7 +23,8 @@ constexpr size_t kMaxWaitingBytes = 8 * kMaxValueBytes;
 constexpr size_t kTurnBytes = 1 * kMiB;
 constexpr Duration kWeedingInterval = 50ms;
 // Under a backlog a value starts with little time left. So a blob should take at most this much
-// longer than the quickest that there has been, and at most this long in all.
+// longer than the quickest that there has been, and at most this long in all, unless the store's
+// distance leaves no time for that.
 constexpr Duration kSendingTime = 400ms;
 constexpr Duration kLongestUpload = 1s;
 // How much goes in that time is first guessed, and then measured. The least is for a store that has
@@ -114,7 +115,17 @@ class Packer final : public BlobPacker {
     return batch;
   }
 
-  Duration upload_time() const { return std::min(quickest_ + kSendingTime, kLongestUpload); }
+  Duration upload_time() const {
+    return std::min(quickest_ + kSendingTime, std::max(kLongestUpload, distance_ + kSendingTime));
+  }
+
+  // A slow blob may have met a distant store or a narrow link. A request with no body tells which.
+  Task<> MeasureDistance(std::string blob) {
+    const Instant began = Now();
+    if (!(co_await storage_.store->Exists(std::move(blob), Lane::kClient)).ok()) co_return;
+    // A create may be two requests.
+    distance_ = std::min(2 * Elapsed(began, Now()), kLongestUpload);
+  }
 
   // What a value needs beyond that. It is at most what its write is allowed for it, so that a
   // value that has not waited is always tried.
@@ -158,6 +169,9 @@ class Packer final : public BlobPacker {
         co_await CreateExactly(*storage_.store, ObjectName(ObjectKind::kBlob, id),
                                std::move(builder).Finish(), Lane::kClient, kRequestTimeout / 2);
     NoteUpload(size, Elapsed(began, Now()), created.ok());
+    if (created.ok() && quickest_ + kSendingTime > kLongestUpload) {
+      executor_.tasks().Spawn(MeasureDistance(ObjectName(ObjectKind::kBlob, id)));
+    }
     if (created.Is(ErrorCode::kFull)) short_until_ = Now() + 1min;
     if (created.ok()) written_bytes.Add(size);
     for (size_t i = 0; i < batch.size(); ++i) {
@@ -174,6 +188,7 @@ class Packer final : public BlobPacker {
   size_t uploaders_ = 0;
   bool weeding_ = false;
   Duration quickest_ = kLongestUpload;
+  Duration distance_{};  // What an empty blob would take. Only measured if blobs are slow.
   uint64_t timely_bytes_ = kFirstTimelyBytes;  // Of one upload, in upload_time().
   std::atomic<Instant> short_until_ = kLongAgo;
 };

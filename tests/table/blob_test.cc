@@ -1,7 +1,6 @@
 #include "table/blob.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
@@ -214,11 +213,10 @@ TEST_F(CrowdedBlobTest, BlobsGrowAgainOnAStoreThatHasBecomeSlowButIsWide) {
 }
 
 // Each client can send about one value a second, and blobs of the least size carry 3 MiB a second.
-TEST_F(CrowdedBlobTest, OpenBugKeepsBlobsSmallIfOneUploadTakesASecond) {
+TEST_F(CrowdedBlobTest, BlobsGrowThoughEachUploadTakesASecond) {
   Pack(RandomValue(5000));
   box_.objects().conditions().least_latency = box_.objects().conditions().most_latency = 1s;
-  const uint64_t in_time = Offer(120, 200'000, 20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(in_time, 200 * kMiB), "in_time");
+  EXPECT_GT(Offer(120, 200'000, 20s), 200 * kMiB);
 }
 
 TEST_F(CrowdedBlobTest, BlobsGrowAgainAfterAStall) {
