@@ -54,7 +54,8 @@ Instant DeputyLink::late_at() const {
 
 void DeputyLink::OnMessage(const Bytes& message) {
   const Result<DeputyAnswer> answer = Decode<DeputyAnswer>(message);
-  if (!answer.ok() || answer->age < 0s) return Break();
+  // 0.3.0 gives no age, so its clock could end no panel.
+  if (!answer.ok() || answer->age <= 0s) return Break();
   if (seat_ ? requests_.empty() || answer->process != seat_->process : !answer->yes) return Break();
   silent_ticks_ = 0;
   heard_ = {Now(), answer->age};

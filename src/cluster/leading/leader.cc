@@ -21,7 +21,7 @@ Leader::Leader(NodeContext& node)
       downstream_(
           node, {.on_forward = [this](Forward forward) { OnFollowersForward(std::move(forward)); },
                  .write_soon = [this] { return sequencer_.WriteSoon(); },
-                 .settled_until = [this](Instant now) { return due_writes_->SettledUntil(now); }}),
+                 .settled_until = [this](Instant now) { return prover_.SettledUntil(now); }}),
       reserve_(node.shared.views, downstream_, node.shared.tuning,
                *node.shared.environment.background, [this] { OnLayersChanged(); }),
       sequencer_(node.shared.environment.storage, *node.shared.environment.background,

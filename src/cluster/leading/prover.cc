@@ -41,6 +41,12 @@ Prover::~Prover() {
   if (deputies_ended_) deputies_ended_->Set({});
 }
 
+// Vouches keep a leader answering until the moment of its dismissal, and so for a lease after it.
+Instant Prover::SettledUntil(Instant now) const {
+  const Instant settled = due_writes_->SettledUntil(now);
+  return node_.replica.view().panel ? std::min(settled, open_at_) : settled;
+}
+
 void Prover::OnConfirmed(Slot slot) {
   gate_->deputies().OnConfirmed(slot);
   if (!deputies_ended_ && node_.replica.view().state->settings.deputies > 0) {
@@ -88,6 +94,7 @@ Task<Status> Prover::ProveBy(Task<Status> (Gate::*look)()) {
   if (frozen_at > frozen_at_ && freezes.counted()) sequencer_.OnFrozen();
   frozen_at_ = std::max(frozen_at_, frozen_at);
   if (sequencer_.HasLoggedFreezes()) gate_->OnFreezesLogged(frozen_at_);
+  open_at_ = std::max(open_at_, sent_at);
   node_.replica.ServeUntil(sent_at + sequencer_.ServingTime());
   node_.replica.Prove(due_writes_->Limit(
       {Proof::Source::kLeader, sent_at, node_.replica.applied_slot(), gate_->ProofDate()}));

@@ -20,6 +20,9 @@ class Prover {
   // As LookAtGate. Only the store confirms a record, since a takeover tells the deputies nothing.
   Task<Status> Look() { return ProveBy(&Gate::LookInStore); }
 
+  // What a reply to a follower may vouch for.
+  Instant SettledUntil(Instant now) const;
+
   // As for Deputation.
   std::optional<Panel> OnSend(Slot slot, bool last) { return gate_->deputies().OnSend(slot, last); }
   void OnConfirmed(Slot slot);
@@ -35,6 +38,7 @@ class Prover {
   const std::shared_ptr<Gate> gate_;
   const std::shared_ptr<const DueWrites> due_writes_;
   Instant frozen_at_ = Now();  // The sequencer knows of any long freeze before this.
+  Instant open_at_ = Now();    // When the newest look began that found the gate open.
   Instant warned_at_ = kLongAgo;
   Promise<Done> ended_;
   std::optional<Promise<Done>> deputies_ended_;  // Once the cluster has asked for some.

@@ -39,7 +39,10 @@ Task<Result<std::vector<ObjectInfo>>> ListObjects(S3Channel& channel, std::strin
                                                   NameRange range) {
   const std::string& after = range.after;
   const S3Settings& settings = channel.settings();
-  S3Request request = ListRequest(settings, prefix);
+  // MinIO takes seconds over a full page from the top, where a range may hold one name.
+  const std::string last = range.last.value_or("");
+  const std::string shared(after.begin(), std::ranges::mismatch(after, last).in1);
+  S3Request request = ListRequest(settings, prefix.empty() ? shared : prefix);
   // The store is given `after` only if it lies within the prefix. The filter below covers the rest.
   if (after.starts_with(prefix) && after != prefix) {
     request.query["start-after"] = settings.prefix + after;
