@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/takeover.h"
+#include "log/deputation.h"
 
 namespace varve::sim {
 namespace {
@@ -50,11 +51,12 @@ Task<Status> LoseThePanel(Stage& stage, Client& client) {
   // Otherwise a record in flight may name others.
   if (!last->panel || PanelChanges(stage) != changes) co_return kOk;
 
-  spdlog::info("FAULT: the panel is gone for good");
+  const bool reboots = stage.random().Chance(0.5);
+  spdlog::info("FAULT: the panel {}", reboots ? "reboots" : "is gone for good");
   for (Machine& machine : stage.machines) {
     if (std::ranges::count(last->panel->seats, machine.name(), &Panel::Seat::name) == 0) continue;
     machine.Kill();
-    machine.LoseLedger();
+    reboots ? machine.BootFromDiskOf(machine) : machine.LoseLedger();
     machine.Start();
   }
   const auto led = [&] {
@@ -65,7 +67,11 @@ Task<Status> LoseThePanel(Stage& stage, Client& client) {
   if (led()) co_return Error{ErrorCode::kInvalid, "a node leads with no word from the panel"};
 
   const std::unique_ptr<Store> store = stage.store().SimStore::Connect(stage.outside());
-  CO_RETURN_IF_ERROR(co_await TakeOver(*store, stage.cluster_id()));
+  if (reboots) {
+    co_await Sleep(kTimeToOutwait);
+  } else {
+    CO_RETURN_IF_ERROR(co_await TakeOver(*store, stage.cluster_id()));
+  }
   for (const Instant deadline = Now() + kTimeToLead; !led(); co_await Sleep(10ms)) {
     if (Now() > deadline) co_return Error{ErrorCode::kNoLeader, "nobody leads after it"};
   }

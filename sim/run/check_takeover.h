@@ -6,7 +6,8 @@
 namespace varve::sim {
 
 // If the log names deputies, they and the leader may die amid writes and come back with empty
-// disks. Nobody may then lead until an operator takes over, and no write may be lost.
+// disks, or after a reboot. Nobody may then lead until an operator takes over or the panel has been
+// outwaited, and no write may be lost.
 void CheckTakeover(Stage& stage, Client& client);
 
 }  // namespace varve::sim

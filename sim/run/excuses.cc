@@ -62,6 +62,20 @@ WorldTime After(WorldTime from, WorldTime length, const Spans& stopped) {
   return end;
 }
 
+// When the link between two nodes was cut, either way.
+Spans Cuts(const History& history, const std::string& node, const std::string& peer) {
+  Spans cuts;
+  for (const Trouble& cut : history.troubles) {
+    const auto joins = [&](const std::string& a, const std::string& b) {
+      return (cut.node.empty() || cut.node == a) && (cut.subject.empty() || cut.subject == b);
+    };
+    if (cut.harm == Harm::kLinkCut && (joins(node, peer) || joins(peer, node))) {
+      cuts += Between(cut.from, cut.to);
+    }
+  }
+  return cuts;
+}
+
 bool IsData(const std::string& object) {
   return object.starts_with("tables/") || object.starts_with("blobs/");
 }
@@ -218,6 +232,21 @@ void Excuses::AddFills() {
   AddToAll(kLogFaulty, Prolonged(refused & fills, fills, 0s));
 }
 
+Spans Excuses::Barred(const std::string& node, const History& history) const {
+  std::map<std::string, Spans> out_of_reach;
+  for (const auto& [peer, spans] : spans_) {
+    if (peer == node || history.seatings.empty()) continue;
+    out_of_reach[peer] = During(peer, {kDown, kFrozen}) + Cuts(history, node, peer);
+  }
+  Spans barred;
+  for (const auto& [panel, seating] : history.seatings) {
+    Spans none = Between(seating.from, seating.to);
+    for (const std::string& member : seating.members) none &= out_of_reach[member];
+    barred += none;
+  }
+  return barred;
+}
+
 void Excuses::AddElections(const History& history, const Plan& plan) {
   std::map<int64_t, const Candidacy*> winners;
   const Duration lease = history.longest_lease;
@@ -231,7 +260,9 @@ void Excuses::AddElections(const History& history, const Plan& plan) {
   for (size_t i = 0; i < plan.nodes.size(); ++i) {
     if (!plan.nodes[i].may_lead) continue;
     // A node that is fit again must watch the log stand still before it may lead.
-    none_fit &= Extended(During(NodeName(i), {kDown, kFrozen, kLogFaulty, kIngestFull}), failover);
+    none_fit &= Extended(During(NodeName(i), {kDown, kFrozen, kLogFaulty, kIngestFull}) +
+                             Barred(NodeName(i), history),
+                         failover);
   }
   // The lack of a leader is an excuse only until another node should have taken over.
   const auto inevitable = [&](const Spans& lack) {
@@ -261,17 +292,10 @@ void Excuses::AddElections(const History& history, const Plan& plan) {
 }
 
 void Excuses::AddLinks(const History& history) {
-  for (const auto& [harm, one, other, from, to] : history.troubles) {
-    if (harm != Harm::kLinkCut) continue;
-    const auto joins = [&](const std::string& a, const std::string& b) {
-      return (one.empty() || one == a) && (other.empty() || other == b);
-    };
-    for (const auto& [leader, reign] : reigns_) {
-      const Spans cut = Extended(Between(from, to) & reign, usual_time_);
-      for (const auto& [node, spans] : spans_) {
-        if (node != leader && (joins(node, leader) || joins(leader, node)))
-          At(node, kCutOff) += cut;
-      }
+  for (const auto& [leader, reign] : reigns_) {
+    for (const auto& [node, spans] : spans_) {
+      if (node == leader) continue;
+      At(node, kCutOff) += Extended(Cuts(history, node, leader) & reign, usual_time_);
     }
   }
 }

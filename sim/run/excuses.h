@@ -39,6 +39,8 @@ class Excuses {
 
   void AddOwn(const std::string& node, const Trouble& trouble);
   void AddFills();
+  // When the node reached no member of the last panel, and so was forbidden to take over (D3).
+  Spans Barred(const std::string& node, const History& history) const;
   void AddElections(const History& history, const Plan& plan);
   void AddLinks(const History& history);
   void AddPeers(const History& history, const Plan& plan);

@@ -10,6 +10,7 @@
 #include <variant>
 #include <vector>
 
+#include "layers/panel.h"
 #include "session/session.h"
 #include "sim/run/trouble.h"
 
@@ -153,6 +154,7 @@ struct History {
   std::vector<StoppedClock> stopped_clocks;
   std::map<std::string, Duration> worst_wall_errors;  // So far, by node.
   std::map<uint64_t, Candidacy> candidacies;          // By the epoch's nonce.
+  std::map<PanelId, Seating> seatings;
   std::vector<HorizonSighting> horizons;
   std::vector<ClockSighting> clocks;
   std::vector<DateSighting> dates;

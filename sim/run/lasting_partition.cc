@@ -39,13 +39,8 @@ class LastingPartition {
     if (slow) SlowStore(random.Between(100ms, 900ms));
     const double density = slow ? 0 : random.OneOf({0.0, 0.15, 0.3});
     const Machine& leader = stage.Leader();
-    // A node with no seat may take over only if it reaches one that has.
-    const auto panel = stage.plan.has_unseated_nodes() ? leader.view()->panel : nullptr;
-    const std::string spared = panel ? panel->seats.back().name : "";
     for (Machine& from : stage.machines) {
-      if (from.name() == spared) continue;
       for (const Machine& to : stage.machines) {
-        if (to.name() == spared) continue;
         if (&from != &to && random.Chance(&to == &leader ? 0.6 : density)) Block(from, to);
       }
       if (!slow && random.Chance(0.15)) Disable(from);
@@ -71,7 +66,10 @@ class LastingPartition {
     const Duration limit = TimeToSettle(latency) + kBatches * (rounds_ - 1) * latency;
     stage_.world().RunFor(limit);
     const Machine& leader = stage_.Leader();
-    if (!leader.serving() || !leader.view()->leading || !ServesMost(leader)) {
+    const bool leads = leader.serving() && leader.view()->leading && !disabled_.contains(&leader);
+    const auto may_take_over = [&](Machine& each) { return IsSound(each) && !IsBarred(each); };
+    if (!leads && std::ranges::none_of(stage_.machines, may_take_over)) return;
+    if (!leads || !ServesMost(leader)) {
       return stage_.history.Violate("no node that most reach leads {} ms into a partition",
                                     limit / 1ms);
     }
@@ -119,6 +117,16 @@ class LastingPartition {
            2 * reached_by > stage_.machines.size();
   }
 
+  // It reaches no member of the last panel (D3).
+  bool IsBarred(const Machine& machine) const {
+    return std::ranges::any_of(stage_.history.seatings, [&](const auto& entry) {
+      const auto speaks = [&](const Machine& other) {
+        return Linked(machine, other) && std::ranges::count(entry.second.members, other.name()) > 0;
+      };
+      return entry.second.to == kForever && std::ranges::none_of(stage_.machines, speaks);
+    });
+  }
+
   // Dead nodes do not count, nor those that have neither this leader nor the store.
   bool ServesMost(const Machine& leader) const {
     int margin = 0;
@@ -129,7 +137,7 @@ class LastingPartition {
         --margin;
       }
     }
-    return margin > 0 && !disabled_.contains(&leader);
+    return margin > 0;
   }
 
   Stage& stage_;

@@ -40,40 +40,11 @@ Nemesis::Nemesis(Stage& stage)
     kinds_.insert(kinds_.end(), kinds_.size() / 4 + 1, &Nemesis::TakeDrivesInTurn);
   }
   stage.hooks().SetStalls([this](Process& process) { return AtPausePoint(process); });
-  if (stage.plan.has_unseated_nodes()) {
-    std::erase(kinds_, &Nemesis::SlowNetwork);
-    if (kinds_.empty()) kinds_.push_back(&Nemesis::Kill);
-    stage.on_panel_unreached = [this] {
-      stage_.outside().executor().Post([this, name = Process::Current().name()] { Relent(name); });
-    };
-  }
   NoteClockErrors();
   if (striking_) scope_.Spawn(Run());
 }
 
-Nemesis::~Nemesis() {
-  stage_.hooks().SetStalls({});
-  stage_.on_panel_unreached = nullptr;
-}
-
-void Nemesis::Relent(const std::string& candidate) {
-  if (finished()) return;
-  spdlog::info("the faults relent, so that {} reaches a deputy", candidate);
-  std::vector<std::pair<std::string, std::string>> blocks;
-  for (Machine& machine : stage_.machines) {
-    blocks.insert(blocks.end(), {{candidate, machine.name()}, {machine.name(), candidate}});
-    if (!machine.running()) machine.Start();
-  }
-  stage_.network().Unblock(blocks);
-}
-
-bool Nemesis::MayFreeze() const {
-  const auto frozen = [](const Machine& machine) {
-    return machine.running() && machine.process().paused();
-  };
-  return !stage_.plan.has_unseated_nodes() ||
-         std::ranges::count_if(stage_.machines, frozen) < stage_.plan.settings.deputies;
-}
+Nemesis::~Nemesis() { stage_.hooks().SetStalls({}); }
 
 Task<> Nemesis::Run() {
   const Plan& plan = stage_.plan;
@@ -127,7 +98,6 @@ Task<> Nemesis::Terminate(Machine& victim, Duration length) {
 }
 
 Task<> Nemesis::Freeze(Machine& victim, Duration length) {
-  if (!MayFreeze()) co_return;
   // The longest outlast a token.
   if (stage_.plan.longest_fault >= kTokenLifetime) length = length * 3 / 2;
   Announce("freeze", victim, length);
@@ -145,7 +115,7 @@ void Nemesis::Thaw(Machine& victim, Process& process) {
 }
 
 Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {
-  if (!victim.serving() || victim.process().paused() || !MayFreeze()) co_return;
+  if (!victim.serving() || victim.process().paused()) co_return;
   // A node cannot tell a shorter freeze from drift, or with no host clock from a slow link. The
   // longest outlast a token.
   const bool blind = !victim.options().host_clock;

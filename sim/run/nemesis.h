@@ -25,10 +25,6 @@ class Nemesis {
   Duration AtPausePoint(Process& process);
   // Notes from when the faults so far can excuse a cluster that doubts its clock.
   void NoteClockErrors();
-  // Lets the node reach a member of any panel: its links are mended, and dead nodes start. One
-  // member is never frozen, since MayFreeze sees to that.
-  void Relent(const std::string& candidate);
-  bool MayFreeze() const;
   Task<> Partition(std::vector<std::pair<std::string, std::string>> blocks, Duration length);
 
   Task<> Kill(Machine& victim, Duration length);

@@ -137,10 +137,9 @@ Plan DrawPlan(Random& random, size_t nodes) {
   return plan;
 }
 
-// Narrow links would cut a candidate off from a panel, unless it has a seat itself.
 uint32_t DrawDeputies(Random& random, const Plan& plan) {
   const size_t all = std::min(plan.nodes.size() - 1, kMostDeputies);
-  return plan.overload ? all : std::min(all, random.OneOf<size_t>({1, 1, 2, 2, all}));
+  return std::min(all, random.OneOf<size_t>({1, 1, 2, 2, all}));
 }
 
 std::string Describe(const Plan& plan) {

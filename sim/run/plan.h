@@ -51,12 +51,6 @@ struct Plan {
   std::optional<Overload> overload;
   bool flow_control_varied = false;
 
-  // Whether some nodes have no seat on a panel. Such a node must not take over unless it reaches a
-  // member, so faults leave it one.
-  bool has_unseated_nodes() const {
-    return settings.deputies > 0 && settings.deputies + 1 < nodes.size();
-  }
-
   // The least and the most that `of` makes of any node's tuning.
   std::ranges::minmax_result<Duration> Range(Duration (*of)(const Tuning&)) const {
     std::ranges::minmax_result<Duration> range{Duration::max(), Duration::min()};

@@ -67,7 +67,6 @@ Stage::Stage(uint64_t seed, Plan drawn)
 void Stage::NoteBranch(std::string_view branch) {
   if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
   if (branch == "cache.fill_goes_on") --paced_fills_[&Process::Current()];
-  if (branch == "deputies.none_reached" && on_panel_unreached) on_panel_unreached();
   if (branch == "clock.stepped") history.step_times.push_back(world().now());
   // Slow answers alone can leave a date in doubt, but they excuse the refusal of no age.
   if (branch == "clock.undated" && MayDoubtTime(history, plan, world().now())) {

@@ -29,8 +29,6 @@ class Stage : public Deployment {
 
   const Plan plan;
   History history;
-  // Runs in a candidate that has had no answer from a panel.
-  std::function<void()> on_panel_unreached;
   StoreRecorder recorder{*this, plan, history};
   std::deque<Machine> machines;
 

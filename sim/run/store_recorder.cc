@@ -18,6 +18,21 @@ int64_t NumberIn(std::string_view name) {
   return static_cast<int64_t>(HexField(name, kEpochPrefix.size()).value_or(0));
 }
 
+void NotePanel(const Record& sent, WorldTime now, std::map<PanelId, Seating>& seatings) {
+  if (sent.start() != nullptr) return;
+  for (auto& [panel, seating] : seatings) {
+    if (std::pair(panel.epoch, seating.last_slot) <
+        std::pair(sent.position.epoch.number, sent.confirmed)) {
+      seating.to = std::min(seating.to, now);
+    }
+  }
+  if (!sent.panel) return;
+  Seating& seating = seatings.try_emplace(sent.panel->id, Seating{.from = now}).first->second;
+  seating.last_slot = std::max(seating.last_slot, sent.position.slot);
+  seating.members.clear();
+  for (const Panel::Seat& seat : sent.panel->seats) seating.members.push_back(seat.name);
+}
+
 }  // namespace
 
 class StoreRecorder::Tap : public Store {
@@ -277,6 +292,7 @@ Candidacy* StoreRecorder::NoteRecord(const std::string& node, const std::string&
   if (!parsed && name != StartName(cluster, NumberIn(name))) return nullptr;
   const Result<Record> record = parsed ? UnsealRecord(cluster, *parsed, object)
                                        : UnsealStart(cluster, NumberIn(name), object);
+  NotePanel(*record, now(), history_.seatings);
   const LogPosition* const position = &record->position;
   const LogPosition next = record->next();
   Candidacy& candidacy = history_.candidacies[position->epoch.nonce];

@@ -59,6 +59,14 @@ struct StoppedClock {
   bool led = false;
 };
 
+// The time in which the log may have ended with a record that names one panel.
+struct Seating {
+  std::vector<std::string> members;
+  Slot last_slot;
+  WorldTime from;
+  WorldTime to = kForever;
+};
+
 // An epoch that a node tried to begin.
 struct Candidacy {
   int64_t epoch = 0;
