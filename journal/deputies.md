@@ -34,7 +34,7 @@ A restart of everything must need nobody. So a process that finds a member's led
   image would count up alike, and each could speak for the other.
 - An image made *while it runs* cannot be told apart. Take one history in which the machine reboots, and another in which it is cut off and its image boots elsewhere.
   The new process reads the same bytes in both, and hears nothing in either. It must go ahead in the first, so it does in the second. A boot id differs in both, and a
-  machine's serial number would refuse a volume that was rightly moved. `deputies -DWITHOUT=NO_IMAGE_OF_A_LIVE_DISK` gives the stale read.
+  machine's serial number would refuse a volume that was rightly moved. We took that for a proof, but [it can go ahead after a wait](bugs/image-of-a-live-disk.md).
   A volume that is detached by force from a running machine is the same case, as a review pointed out. A network file system may give a lock away, so it is refused.
 
 ## What the look did besides
@@ -59,6 +59,9 @@ Its checker holds that a fit node takes over within a lease or so. With deputies
 limited the faults instead: see [the simulation](../docs/simulation.md#what-a-seed-draws). So sweeps cover a panel that is unreachable only for 50 ms, or gone for good. One that is cut off
 and still serving is covered by the model and by scenarios. Where every node has a seat, the faults are as in any other seed.
 
+Those limits are gone now. The checker works out from the records sent and the faults when a node reached no member of the last panel, and only then does not expect it to take over.
+It does not ask the node, which would let a candidate that gives up too soon excuse itself.
+
 ## Measurements
 
 In simulated time, on a 20 ms store, `Vouching` bounds a fresh read at 5 ms with deputies, and finds at least 20 without. A commit takes under 30 ms, which is one request.
@@ -76,6 +79,8 @@ deputies. `LATEST` took 1.5 ms at the median and 12 at p99, and a write 31 at th
 
 The samples of all three are from the scene in which the store stops. The audit expects every node to refuse `LATEST` then, and with deputies they serve it, as they are meant to.
 The third is one `GETDEL` that found nothing to delete. The audit has yet to learn this mode's promise, so it cannot pass in it. No other check failed.
+
+It has since learnt it. The store is stopped for 30 s longer, and the three checks begin when the panel has lapsed. That found [a bug](bugs/dismissed-leader-understates-lag.md).
 
 ## Wrong guesses
 

@@ -118,6 +118,6 @@ A sweep also found an old fault in the choice of a successor. The one node that 
 - With trusted clocks a failover still waits for the lease.
 - Without a majority, a silent leader costs a lease, and a killed one half of it. That includes every cluster of two, and for 10 minutes one in which half of the members have vanished without refusing links.
 - A node that has just started waits a lease from when it reaches the end of the log, however long that has stood still. The one gap of 1.2 s above looks like that.
-- A pause of the leader of 0.2 to 0.3 s now costs a change of leader, where it took 1 s. Raise `lease` to ride out longer ones.
+- A pause of the leader of 0.2 to 0.3 s now costs a change of leader, where it took 1 s. Raise `lease` to ride out longer ones. No rule can spare such a pause and still replace a frozen leader as soon, since until the pause ends the two send the same messages.
 - A live leader whose port refuses most nodes is replaced with no silence. If the store also loses that claim, the leader can go on for up to 125 ms, until it looks for the door. The guarantees assume that the store keeps its objects.
 - A starved leader does not hand over to a node that has led in the last minute.

@@ -20,8 +20,16 @@ copy's address, such as the leader itself, is caught by [its note](k5-lost-log-t
 Rejected without being built: a challenge that the follower writes, which fails in a full store; and waiting to see the
 node's own log grow, which a node that is far behind under load may never see.
 
-A copy whose node has an empty cache and cannot reach that leader becomes a separate cluster with the same id. Nothing can
-tell it from the original after a move.
+A copy whose node had an empty cache and could not reach that leader still became a second cluster with the same id. We had thought that nothing
+could tell it from the original. But a copy is in another place. Each leader now logs two hashes: of the store's address, and of the inode or date of its
+object `cluster`. A node for which both differ does not stand unless that leader handed over, and exits once the log has stood still for a lease.
+One hash would not do: nodes may mount one store at different paths, and objects may be put back where they were.
 
-Tests: `test_node_on_a_copy_does_not_join_the_original` and `test_node_that_is_moved_to_an_old_copy_says_so` in
+That costs a store which is moved after a crash or a SIGINT one command, `varve takeover --store-has-moved`. These copies still pass:
+
+- One of a cluster that was stopped cleanly. That is how a store is moved, and only what the operator starts later makes it a fork.
+- An image of a whole disk, which keeps the inode.
+- One whose last leader ran 0.3.0, had yet to confirm its first batch, or started while MinIO's listing lacked `cluster`.
+
+Tests: `test_node_on_a_copy_does_not_lead_if_the_original_is_silent`, `test_node_on_a_copy_does_not_join_the_original` and `test_node_that_is_moved_to_an_old_copy_says_so` in
 `tests/e2e/durability/test_own_store.py`.

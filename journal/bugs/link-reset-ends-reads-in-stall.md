@@ -1,8 +1,8 @@
 # A reset of a deputy's link ends fresh reads in a stall
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: none
 
 **Found by** a model-made test of epochs and deputies.
 
@@ -10,6 +10,8 @@ Cost: none yet
 
 **Cause.** `Deputies::Review` dials the spare in place of the seat's holder. The new panel needs a record that the store will not take, and the old one lacks a link.
 
-No fix has been tried.
+**Fix.** A link lives as long as the last record names its process, and dials again if it breaks. A vouch also answers the earlier questions that had gone to the stalled store.
 
-**Test.** `SoundPanel.OpenBugStopsReadsInAStallOnceADeputysLinkIsReset`.
+A link that breaks in the moment in which the stall begins can still end the reads. The record that names others has then been sent, so the old panel must not be asked.
+
+**Test.** `SoundPanel.OutlastsTheResetOfALinkInAStall`.

@@ -1,8 +1,8 @@
 # Followers dismiss a sound panel in a store with no room
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: after such a dismissal, fresh reads wait for the store
 
 **Found by** a model-made test of epochs and deputies.
 
@@ -10,6 +10,6 @@ Cost: none yet
 
 **Cause.** A knock that gets `kFull` counts as taken. So a follower dismisses the panel, and only then finds that it cannot claim. The leader has no room to name another.
 
-No fix has been tried.
+**Fix.** A leader whose panel was dismissed stays for as long as looks find its gate open. Any claim still deposes it. To ask members for no promise until after the claim was not built, since it needs a new kind of message.
 
-**Test.** `SoundPanel.OpenBugIsDismissedInAStoreWithNoRoom`.
+**Test.** `SoundPanel.OutlastsAStoreWithNoRoom`.

@@ -13,8 +13,6 @@ A vouch counts only within 30 s of a look that found the gate open, and `takeove
 The leader's clock alone would not do, since a suspended machine is just what an operator takes for dead. So each deputy's answer carries its own clock, which the leader
 compares with the last answer before that look. To ask the store only after a request had stalled was not tried: a leader that was suspended sees no stall.
 
-**What is left.** If every member's clock stood still, and the leader has no host clock, the panel is in the same state as before the takeover. It serves stale reads until
-it reaches the store, for 30 s at most. Only a request to the store for each read could tell, which is `deputies 0`. A node on an image of a live member's disk allows the
-same reads, though no longer a lost write. Its word could be outwaited too, at 32 s for each restart of a whole panel. That was not tried.
+**What is left** is a panel whose [every clock stood still](every-clock-stopped.md).
 
 **Test.** `Dismissing.AMistakenTakeover*`. The one with every clock stopped is expected to fail.

@@ -34,6 +34,8 @@ LATECOMER = "latecomer"
 # What stalls are noted under besides threads' names: a client that woke late, and a slow sync.
 INTERPRETER = "interpreter"
 DISK = "disk"
+# The seconds for which deputies stand in for the store.
+LONGEST_VOUCHING = 30
 
 Event = SimpleNamespace
 
@@ -52,6 +54,11 @@ class Settings:
     checkpoint_interval: float = 0.5
     lease: float = 1
     deputies: int = 0
+
+    @property
+    def storeless_lead(self) -> float:
+        """How long a leader may serve fresh reads after the store has stopped."""
+        return LONGEST_VOUCHING if self.deputies else self.lease
 
 
 @dataclass(slots=True, eq=False)

@@ -256,7 +256,7 @@ class Director:
 
     def stop_the_store(self) -> None:
         with self._faults.staged("store-stopped", None, self._faults.outage()):
-            time.sleep(self._world.settings.lease)
+            time.sleep(self._world.settings.storeless_lead)
             _together([partial(self._outlast_lag_limit, self._names[0]), self._latecomer.arrive])
         self._latecomer.join()
 
@@ -342,6 +342,9 @@ class Director:
         """After every node was down, the first one up has a clock that is an hour out."""
         node = self._cluster.nodes[self._rng.choice(self._cluster.electable)]
         for error in self._rng.sample([3600, -3600], 2):
+            if self._world.settings.deputies:
+                # Only a member of the last panel can lead alone.
+                node = self._cluster.nodes[self._operator.leader()[0]]
             since = time.monotonic() - 1
             with self._faults.staged("clock-unsure", None, nullcontext()):
                 self._start_alone(node, error, since)

@@ -75,9 +75,9 @@ def _fairly_refused(copy: Request) -> bool:
 
 
 def _was_only_a_read(e: Evidence, write: Write, copy: Request) -> bool:
-    """It found nothing to write, while the last lease before the store stopped could still run."""
+    """It found nothing to write, while the leader could still do without the store."""
     stops = _situations(e, "store-stopped")
-    leased = any(stop.start <= copy.sent < stop.start + e.settings.lease for stop in stops)
+    leased = any(0 <= copy.sent - stop.start < e.settings.storeless_lead for stop in stops)
     declined = not copy.error and write.copies[copy] == Outcome.DECLINED
     return _reads_its_key_first(copy) and declined and leased
 
@@ -168,8 +168,9 @@ def marooned_refuses(e: Evidence, v: Verdict) -> None:
 
 @promise()
 def leaderless_refuses(e: Evidence, v: Verdict) -> None:
-    """Nobody leads once the store has been stopped for a lease."""
-    _expect_refusals(e, v, "store-stopped", e.settings.lease + LAG_LIMIT, "LATEST", "RECENT")
+    """Nobody leads once the store has been stopped for a lease, or deputies have lapsed."""
+    after = e.settings.storeless_lead + LAG_LIMIT
+    _expect_refusals(e, v, "store-stopped", after, "LATEST", "RECENT")
 
 
 @promise()
@@ -182,7 +183,7 @@ def stopped_store_refuses_writes(e: Evidence, v: Verdict) -> None:
 @promise()
 def readiness(e: Evidence, v: Verdict) -> None:
     for situation in _situations(e, "follower-cut", "follower-marooned", "store-stopped"):
-        lagging = situation.start + LAG_LIMIT + (0 if situation.node else e.settings.lease)
+        lagging = situation.start + LAG_LIMIT + (0 if situation.node else e.settings.storeless_lead)
         for probe in e.timeline.events("readyz"):
             inside = lagging < probe.sent and probe.at < situation.end
             if inside and situation.node in (None, probe.node) and probe.status:
