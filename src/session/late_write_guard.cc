@@ -18,8 +18,6 @@ constexpr Duration kFirstResendWait = 1s;
 constexpr Duration kLongestResendTime = 2 * kLongSilence;
 // A running node notices any cut of this length, so a pause as long may have hidden one.
 constexpr Duration kNoticedCut = kMissedProbe + kInspectionInterval;
-// A client that closes after waiting this long for a reply has timed out.
-constexpr Duration kLongWait = 500ms;
 // No reply takes this long without a fault.
 constexpr Duration kStall = 2s;
 
@@ -31,6 +29,12 @@ uint64_t EndOfHeldInput(const LateWriteGuard::Input& input) {
 }  // namespace
 
 void LateWriteGuard::OnPause(Instant now, Duration length, bool is_long, const Input& input) {
+  if (!is_long && length <= kShortPause) {
+    // A close shows by itself how long its client waited, unless it was stuck behind a full window.
+    if (input.unread < kLeastWindowBytes) return;
+    input_stuck_ = true;
+    return HoldWrites(now, input.received);
+  }
   if (may_have_given_up_) gave_up_at_ = std::min(gave_up_at_, now);
   paused_input_end_ = input.received + input.unread;
   paused_close_by_ = now + kShortPause;

@@ -11,6 +11,9 @@ namespace varve {
 // with no traffic may have run out of patience.
 inline constexpr Duration kLeastPatience = 100ms;
 
+// A client that closes after waiting this long for a reply has timed out.
+inline constexpr Duration kLongWait = 500ms;
+
 // In a pause of this length a client may have given up.
 inline constexpr Duration kShortPause = 1s;
 
@@ -44,7 +47,7 @@ class LateWriteGuard {
     bool requests_unread = false;  // Though the node was ready to read them.
   };
 
-  // The node has stood still for over kShortPause, or the connection has waited as long to be
+  // The node has stood still for over kLongWait, or the connection has waited as long to be
   // accepted. If `is_long`, no request that may have been sent meanwhile changes the cluster.
   void OnPause(Instant now, Duration length, bool is_long, const Input& input);
   // The client's machine has missed a probe.

@@ -9,7 +9,7 @@
 
 namespace varve::resp {
 
-// Notices that its executor has not run for kShortPause or kLongPause, as when the process was
+// Notices that its executor has not run for kLongWait or kLongPause, as when the process was
 // stopped or the machine frozen (W6).
 class PauseWatch {
  public:
@@ -30,7 +30,7 @@ class PauseWatch {
     if (gap > kTick + kLeastPatience) resumed_at_ = now;
     last_awake_ = now;
     thawed_at_ = thawed_at;
-    if (is_long || gap > kShortPause) on_pause_(gap, is_long);
+    if (is_long || gap > kLongWait) on_pause_(gap, is_long);
   }
 
   Instant checked_at() const { return last_awake_; }

@@ -39,7 +39,7 @@ void Worker::Adopt(Descriptor socket, Instant since) {
   connections_[connection] = std::move(owned);
   const Duration wait = Elapsed(since, Now());
   const bool is_long = wait > kLongPause || since <= service_.node.freezes().long_noticed_at();
-  if (is_long || wait > kShortPause) connection->OnPause(wait, is_long);
+  if (is_long || wait > kLongWait) connection->OnPause(wait, is_long);
 }
 
 void Worker::Drain(Instant deadline, Promise<Done> done) {

@@ -533,6 +533,19 @@ def test_a_write_that_timed_out_quickly_does_not_land_on_a_newer_one(
         raise OverwrittenError
 
 
+def test_a_large_write_that_timed_out_in_a_short_pause_is_refused(lone, connect):
+    wire = connect(lone)
+    wire.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+    assert wire("SET", "k", "kept") == "OK"
+    lone.pause()
+    wire.send(frame("SET", "k", bytes(300_000)))  # The close waits behind a shut window.
+    time.sleep(0.55)
+    wire.socket.shutdown(socket.SHUT_WR)
+    lone.resume()
+    assert wire.rest().startswith(b"-LAGGING")
+    assert wait_until(lambda: lone.call("GET", "k")) == b"kept"
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="it looks like a timeout")
 def test_an_upload_that_is_half_closed_a_moment_later_is_served(start_cluster, connect):
     [node] = start_cluster(nodes=1, lease="10s", store_delay="400ms").nodes
