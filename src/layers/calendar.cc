@@ -1,6 +1,7 @@
 #include "layers/calendar.h"
 
 #include <cmath>
+#include <ranges>
 
 #include <spdlog/spdlog.h>
 
@@ -81,6 +82,39 @@ bool Continues(const Line& last, const BatchDates& batch, const Line& next) {
   return last.doubt == 0s && Admits(batch, last) && !detour_ends;
 }
 
+// One line that has in doubt every date from the start of `first` to the end of `last`.
+Line Joined(const Line& first, const Line& last) {
+  const Duration earliest = first.DateOf(first.from) - first.doubt - first.from;
+  const Duration latest = std::max(first.DateOf(first.until), last.DateOf(last.until)) - last.until;
+  const Duration lead = std::max(earliest + 1us, latest);
+  return {.from = first.from, .anchor = first.from, .until = last.until, .lead = lead, .doubt = lead - earliest};
+}
+
+Duration TimeInDoubt(const Line& line) {
+  return line.doubt == 0s ? 0s : line.until - line.from + line.doubt;
+}
+
+// Gives up the fewest dates that it can. To drop a line would leave them to the timeline, which is
+// not exact.
+void MakeRoom(std::vector<Line>& lines) {
+  const auto both_disputed = [](const Line& a, const Line& b) { return a.disputed && b.disputed; };
+  if (const auto twin = std::ranges::adjacent_find(lines, both_disputed); twin != lines.end()) {
+    twin[1].from = twin->from;
+    lines.erase(twin);
+    return;
+  }
+  const auto next = [&](size_t i) { return i + (lines[i + 1].disputed ? 2 : 1); };
+  const auto cost = [&](size_t i) {
+    if (lines[i].disputed) return Duration::max();
+    const Line& last = lines[next(i)];
+    return TimeInDoubt(Joined(lines[i], last)) - TimeInDoubt(lines[i]) - TimeInDoubt(last);
+  };
+  const size_t first = std::ranges::min(std::views::iota(size_t{0}, lines.size() / 2), {}, cost);
+  const size_t last = next(first);
+  lines[last] = Joined(lines[first], lines[last]);
+  lines.erase(lines.begin() + static_cast<ptrdiff_t>(first), lines.begin() + static_cast<ptrdiff_t>(last));
+}
+
 }  // namespace
 
 Timestamp Calendar::Line::DateOf(Timestamp ts) const {
@@ -114,7 +148,7 @@ bool Calendar::Add(const BatchDates& batch) {
 void Calendar::Append(Line line) {
   if (!lines.empty()) line.from = std::max(line.from, lines.back().until + 1us);
   if (line.from > line.until) return;
-  if (lines.size() == kMostLines) lines.erase(lines.begin());
+  if (lines.size() == kMostLines) MakeRoom(lines);
   spdlog::trace("from {} to {}, the date leads by {} us and gains {} ppm, {} us in doubt{}",
                 line.from, line.until, line.lead / 1us, line.gain_ppm, line.doubt / 1us,
                 line.disputed ? ", disputed" : "");

@@ -58,7 +58,7 @@ struct Calendar {
     OptionalFields optional_fields;
   };
 
-  // Older ones are dropped, which leaves their dates to the timeline.
+  // Beyond this, the closest old ones are joined, and the dates that they cover are refused.
   static constexpr size_t kMostLines = 512;
 
   // Takes a batch after all earlier ones. False if only the last line's `until` has changed.

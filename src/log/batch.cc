@@ -28,6 +28,9 @@ bool CanFollow(const Batch& batch, Timestamp closed_before) {
                own->last <= batch.closed.ts)) {
     return false;
   }
+  for (const auto& [confirmed, lead] : batch.confirmed_late) {
+    if (!IsSound(ClusterTime{confirmed, lead})) return false;
+  }
   return last < batch.closed.ts && IsSound(batch.closed) && IsSound(batch.dated_ts) &&
          batch.dated_ts <= batch.closed.ts &&
          (!batch.state ||

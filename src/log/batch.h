@@ -55,6 +55,8 @@ struct Batch {
   OptionalFields optional_fields;
   // For a successor to date it by. None while other clocks dispute the leader's.
   std::optional<Stamping> stamping;
+  // Of earlier batches, since the last one was closed.
+  std::vector<LateConfirmation> confirmed_late;
 };
 
 // Whether a leader could have written this batch next after one that closed `closed_before`.

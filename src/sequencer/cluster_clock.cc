@@ -81,10 +81,9 @@ ClusterClock::ClusterClock(Store& store, const View& view)
   UndatedBatches batches = *view.undated;
   for (UndatedBatch& batch : batches) {
     batch.has_commits &= batch.closed.ts > view.dated_ts;
-    // Its leader's later word may show that it was closed long before this node read it.
     if (const std::optional<ClusterTime> told = view.WritersTime(batch.closed.ts, followed_at_)) {
-      batch.read_at =
-          std::min(batch.read_at, followed_at_ - (told->steady() - batch.closed.steady()));
+      const Duration age = told->steady() - batch.closed.steady();
+      batch.age_when_read = std::max(age - Elapsed(batch.read_at, followed_at_), {});
     }
   }
   if (std::ranges::any_of(batches, &UndatedBatch::has_commits)) {
@@ -99,12 +98,15 @@ Task<> ClusterClock::Inherit(UndatedBatches batches) {
   const Instant deadline = Now() + kListingPatience;
   std::map<std::string, std::optional<Timestamp>> dates;
   Duration resolution = 1s;
+  std::optional<WallReading> by_store;
   for (Backoff backoff(20ms, 200ms); Now() < deadline; co_await backoff.Wait()) {
+    const Instant asked_at = Now();
     const Result<std::vector<ObjectInfo>> listed =
         co_await store_
             .List(std::string(kLogPrefix), after.substr(0, after.size() - 1), Lane::kClient)
             .OrAt(deadline, TimedOut());
     if (!listed.ok()) continue;
+    by_store = {DateOf(store_) + Resolution(store_), asked_at};
     for (const ObjectInfo& object : *listed) {
       dates[object.name] = object.modified;
       if (object.modified && !IsWholeSecond(*object.modified)) resolution = 0s;
@@ -112,7 +114,7 @@ Task<> ClusterClock::Inherit(UndatedBatches batches) {
     break;
   }
   for (UndatedBatch& batch : batches) batch.landed = dates[RecordName({batch.epoch, batch.slot})];
-  readings_.Inherit(batches, resolution);
+  readings_.Inherit(batches, resolution, by_store);
   dater_.Inherit(std::move(batches));
 }
 

@@ -130,7 +130,7 @@ std::deque<Timeline::Span> Dater::Inherited(const Timeline::Span& last, Each<Lea
     const ClusterTime opened =
         i > 0 ? inherited_[i - 1].closed
               : ClusterTime{last.until, std::min(-last.steady.most, closed.gained)};
-    const Duration since = Elapsed(batch.read_at, began_at_);
+    const Duration since = Elapsed(batch.read_at, began_at_) + batch.age_when_read;
     missed = std::max(missed, since - since / kGainDivisor - (began_.steady() - closed.steady()));
     if (made) {
       const Duration lead = *made - closed.steady();

@@ -325,6 +325,7 @@ void Sequencer::Seal() {
   record_wanted_ = false;
   state_changed_ |= Discount(clock_.TakeStandstill(), state_);
   open_.stamping = clock_.Stamp(open_.verdicts);
+  open_.confirmed_late = clock_.TakeLateConfirmations();
   FollowWallClocks();
   open_.closed = clock_.Next();
   open_.dated_ts = state_.timeline.dated_ts();

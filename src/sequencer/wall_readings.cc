@@ -1,6 +1,7 @@
 #include "sequencer/wall_readings.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/executor.h"
 #include "base/limits.h"
@@ -43,15 +44,17 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
   std::optional<Later> later;
   // Of this record or any later one, since a repeated create can give a record a later date.
   Timestamp first_seen = Timestamp::Max();
+  std::map<Timestamp, Timestamp> confirmed;
   for (size_t i = batches.size(); i-- > 0;) {
     const UndatedBatch& batch = batches[i];
+    for (const auto& [last, lead] : batch.confirmed_late) confirmed[last] = last + lead;
     const std::optional<Stamping> own = StampingOf(batch);
     if (!own) {
       bounds.push_front({.last = batch.closed.ts, .disputed = true});
       continue;
     }
     const Timestamp date = own->last + own->lead;
-    const Duration since = Elapsed(batch.read_at, now.at);
+    const Duration since = Elapsed(batch.read_at, now.at) + batch.age_when_read;
     Timestamp closed_by = now.date - since;
     bool disputed = date > closed_by + Tolerance(since);
     Timestamp landed = date;
@@ -59,9 +62,10 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
       const Timestamp landed_by = *batch.landed + resolution;
       disputed |= date > landed_by + 2 * kClockGrain;
       closed_by = std::min(closed_by, landed_by);
-      first_seen = std::min({first_seen, *batch.landed, now.date - since});
+      first_seen = std::min({first_seen, *batch.landed, now.date - since + batch.age_when_read});
       if (is_original) landed = std::max(date, first_seen);
     }
+    if (confirmed.contains(own->last)) landed = confirmed[own->last];
     if (later) {
       const Duration between = std::min(later->date - date, later->steady - batch.closed.steady());
       closed_by = std::min(closed_by, later->closed_by - std::max(between, {}));
@@ -102,6 +106,9 @@ void WallReadings::Confirm(WallReading now) {
     // Without any leap, which may be the start of an error.
     const auto [closed, closed_at] = unconfirmed_.front();
     batch.acknowledged_after = std::min(now.date, closed + Elapsed(closed_at, now.at)) - batch.last;
+    if (Elapsed(closed_at, now.at) > kLongestUnderWay) {
+      late_.push_back({batch.last, batch.acknowledged_after});
+    }
   }
   unconfirmed_.pop_front();
 }
@@ -160,11 +167,25 @@ bool WallReadings::Settle(Timestamp dated_ts, Calendar& calendar) {
   return changed;
 }
 
-void WallReadings::SettleInherited(Calendar& calendar) const {
+// If this clock is at odds with others, it has no say over a batch on which its leader's and the
+// store's agree.
+std::deque<BatchDates> WallReadings::InheritedBounds() const {
   std::deque<BatchDates> bounds = Bounds(inherited_, listing_resolution_, began_);
+  for (BatchDates& batch : bounds) batch.disputed |= disputed_at_ != kLongAgo;
+  if (!by_store_) return bounds;
+  const std::deque<BatchDates> others = Bounds(inherited_, listing_resolution_, *by_store_);
   for (size_t i = 0; i < bounds.size(); ++i) {
-    BatchDates& batch = bounds[i];
-    batch.disputed |= disputed_at_ != kLongAgo;
+    if (!bounds[i].disputed || others[i].disputed) continue;
+    const Duration latest = std::max(others[i].sent_by - listing_resolution_, others[i].acknowledged_after);
+    if (latest < StampingOf(inherited_[i]).value().lead + kClockTolerance) bounds[i] = others[i];
+  }
+  return bounds;
+}
+
+void WallReadings::SettleInherited(Calendar& calendar) const {
+  const std::deque<BatchDates> bounds = InheritedBounds();
+  for (size_t i = 0; i < bounds.size(); ++i) {
+    const BatchDates& batch = bounds[i];
     if (batch.disputed) {
       calendar.Add(batch);
       continue;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "layers/view.h"
@@ -24,9 +25,10 @@ class WallReadings {
   WallReadings(Timestamp dated_ts, WallReading now)
       : dated_ts_(dated_ts), began_(now), last_(now) {}
 
-  // Takes over what they left undated, whose records' dates may be early by `resolution`. Call it
-  // before Settle.
-  void Inherit(UndatedBatches batches, Duration resolution) {
+  // Takes over what they left undated, whose records' dates may be early by `resolution`. The
+  // store's clock had not passed `by_store`. Call it before Settle.
+  void Inherit(UndatedBatches batches, Duration resolution, std::optional<WallReading> by_store = {}) {
+    by_store_ = by_store;
     inherited_ = std::move(batches);
     listing_resolution_ = resolution;
   }
@@ -36,6 +38,8 @@ class WallReadings {
   std::optional<Stamping> Close(Timestamp first, Timestamp last, WallReading now);
   // The oldest unconfirmed batch is about to be acknowledged.
   void Confirm(WallReading now);
+  // To log with the next batch, since a record's date does not show when it took effect.
+  std::vector<LateConfirmation> TakeLateConfirmations() { return std::exchange(late_, {}); }
 
   // The store gave this date, which may be early by `resolution`, for a record of that batch.
   void HearStore(Timestamp date, Duration resolution, WallReading now);
@@ -50,6 +54,7 @@ class WallReadings {
  private:
   void Note(WallReading now);
   void Dispute(Instant now);
+  std::deque<BatchDates> InheritedBounds() const;
   void SettleInherited(Calendar& calendar) const;
 
   Timestamp dated_ts_;
@@ -59,6 +64,8 @@ class WallReadings {
   Instant disputed_at_ = kLongAgo;
   UndatedBatches inherited_;
   Duration listing_resolution_{};
+  std::optional<WallReading> by_store_;
+  std::vector<LateConfirmation> late_;
   std::deque<BatchDates> unsettled_;
   // The clocks at the close of each of the newest batches that are not confirmed yet.
   std::deque<WallReading> unconfirmed_;

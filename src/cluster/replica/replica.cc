@@ -173,6 +173,7 @@ Status Replica::Apply(const Record& record, Instant read_at) {
     UndatedBatches& undated = *view_.undated;
     undated.push_back({batch->closed, !batch->verdicts.empty(), read_at, record.position.epoch,
                        applied_slot_, batch->stamping});
+    undated.back().confirmed_late = std::move(batch->confirmed_late);
     while (!undated.empty() && undated.front().closed.ts <= batch->dated_ts) undated.pop_front();
     Publish();
     handlers_.on_verdicts(batch->verdicts);

@@ -48,18 +48,19 @@ class ExactDates : public testing::Test {
     }
   }
   // Holds "new" back in the store. Gives a date halfway through, at which LATEST gave "old".
-  Timestamp LandLate(Duration hold) {
+  Timestamp LandLate(Duration hold, Callback at_end = [] {}, Fate fate = Fate::kHold, Duration after = 2s) {
     cluster_.Set("lease", 20s);
     cluster_.Put("k", "old");
     TestNode& leader = cluster_.leader();
-    SimStore::Trap records(cluster_.store(), Creates("log/", leader), Fate::kHold);
+    SimStore::Trap records(cluster_.store(), Creates("log/", leader), fate);
     auto write = leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
     cluster_.RunFor(hold / 2);
     const Timestamp date = TrueDate();
     EXPECT_EQ(leader.Get("k"), "old");
     cluster_.RunFor(hold / 2);
+    at_end();
     records.Release();
-    cluster_.RunFor(2s);
+    cluster_.RunFor(after);
     return date;
   }
 
@@ -153,25 +154,54 @@ TEST_F(ExactDates, OpenBugAreRefusedBesideACrashIfTheStoreListsWholeSeconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answers, Each("exact")), "ERR");
 }
 
-TEST_F(ExactDates, OpenBugAreLostBeforeAFailoverToANodeWithAWrongClock) {
+TEST_F(ExactDates, LeaveOutAWriteThatLandedAsItsLeaderDied) {
+  TestNode& leader = AddNodes(3);
+  const Timestamp date = LandLate(4s, [&] { leader.Freeze(); });
+  leader.Restart();
+  cluster_.RunFor(30s);
+  EXPECT_EQ(leader.Get("k"), "new");
+  EXPECT_EQ(leader.Get("k", When::Date(date)), "old");
+}
+
+TEST_F(ExactDates, LeaveOutAWriteThatWasConfirmedLateBeforeAHandover) {
+  TestNode& leader = AddNodes(3);
+  const Timestamp date = LandLate(2s, [] {}, Fate::kHoldReply, 50ms);
+  cluster_.Promote(cluster_.follower());
+  cluster_.RunFor(5s);
+  EXPECT_EQ(leader.Get("k", When::Date(date)), "old");
+  EXPECT_EQ(leader.Get("k", When::Ago(TrueDate() - date)), "old");
+  EXPECT_EQ(leader.Get("k", When::Date(date + 1050ms)), "new");
+}
+
+class WrongSuccessor : public ExactDates, public testing::WithParamInterface<int> {};
+
+TEST_P(WrongSuccessor, LeavesEarlierDatesExact) {
   cluster_.store().conditions().dates = StoreDates::kExact;
   TestNode& leader = AddNodes(1);
   cluster_.AddNode({.may_lead = false});
-  cluster_.AddNode({.clock = {.wall_offset = 1h}});
+  cluster_.AddNode({.clock = {.wall_offset = GetParam() * 1ms}});
   WriteFor(3s);
   leader.Kill();
-  const std::set<std::string> answers = Answers();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answers, Each("exact")), "answers");
+  for (int i = 0; i < 20; ++i) states_.emplace_back(TrueDate() + i * 50ms, states_.back().second);
+  EXPECT_THAT(Answers(), Each("exact"));
 }
 
-TEST_F(ExactDates, OpenBugBlurOnceHundredsOfLaterLinesCrowdThemOut) {
+INSTANTIATE_TEST_SUITE_P(ByMilliseconds, WrongSuccessor,
+                         testing::Values(-3'600'000, -300, 300, 3'600'000));
+
+TEST_F(ExactDates, OpenBugAreRefusedOnceHundredsOfLaterLinesCrowdThemOut) {
   TestNode& node = AddNodes(1);
   cluster_.Set("checkpoint-interval", 1min);
   CrashAtEachPhaseOfASecond();
-  for (size_t i = 0; i < Calendar::kMostLines; ++i) LandLate(1s);
+  for (size_t i = 0; i < Calendar::kMostLines; ++i) {
+    states_.emplace_back(LandLate(1s), "old");
+    states_.emplace_back(TrueDate() - 1950ms, "new");
+    states_.emplace_back(TrueDate() - kClockGrain, "new");
+  }
   ASSERT_EQ(node.view()->state->calendar.lines.size(), Calendar::kMostLines);
   const std::set<std::string> answers = Answers();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answers, Each("exact")), "answers");
+  EXPECT_THAT(answers, Each(AnyOf("exact", "ERR")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answers, Each("exact")), "ERR");
 }
 
 }  // namespace
