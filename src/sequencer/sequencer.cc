@@ -77,6 +77,8 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
   lost_time_.Inherit(Now(), state_);
   HearStore();
   BeginReign({view->leadership->epoch.nonce, view->applied_ts()}, clock_.Read().ts, state_);
+  state_.residence.reset();
+  if (storage.place) state_.residence = {epoch_.number, *storage.place};
   state_changed_ = true;
 }
 
