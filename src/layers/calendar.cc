@@ -87,7 +87,11 @@ Line Joined(const Line& first, const Line& last) {
   const Duration earliest = first.DateOf(first.from) - first.doubt - first.from;
   const Duration latest = std::max(first.DateOf(first.until), last.DateOf(last.until)) - last.until;
   const Duration lead = std::max(earliest + 1us, latest);
-  return {.from = first.from, .anchor = first.from, .until = last.until, .lead = lead, .doubt = lead - earliest};
+  return {.from = first.from,
+          .anchor = first.from,
+          .until = last.until,
+          .lead = lead,
+          .doubt = lead - earliest};
 }
 
 Duration TimeInDoubt(const Line& line) {
@@ -112,7 +116,8 @@ void MakeRoom(std::vector<Line>& lines) {
   const size_t first = std::ranges::min(std::views::iota(size_t{0}, lines.size() / 2), {}, cost);
   const size_t last = next(first);
   lines[last] = Joined(lines[first], lines[last]);
-  lines.erase(lines.begin() + static_cast<ptrdiff_t>(first), lines.begin() + static_cast<ptrdiff_t>(last));
+  lines.erase(lines.begin() + static_cast<ptrdiff_t>(first),
+              lines.begin() + static_cast<ptrdiff_t>(last));
 }
 
 }  // namespace

@@ -30,7 +30,9 @@ class ClusterClock {
   std::optional<Stamping> Stamp(const std::vector<Verdict>& verdicts);
   // The store has confirmed a record, perhaps the `last`, of the batch that was closed at `closed`.
   void OnConfirmed(ClusterTime closed, bool last);
-  std::vector<LateConfirmation> TakeLateConfirmations() { return readings_.TakeLateConfirmations(); }
+  std::vector<LateConfirmation> TakeLateConfirmations() {
+    return readings_.TakeLateConfirmations();
+  }
   // The steady time since the last batch or call, if no leader has been writing the log in it.
   std::optional<TimeSpan> TakeStandstill();
   // The machine is known to have been frozen for long.

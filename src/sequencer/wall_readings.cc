@@ -176,7 +176,8 @@ std::deque<BatchDates> WallReadings::InheritedBounds() const {
   const std::deque<BatchDates> others = Bounds(inherited_, listing_resolution_, *by_store_);
   for (size_t i = 0; i < bounds.size(); ++i) {
     if (!bounds[i].disputed || others[i].disputed) continue;
-    const Duration latest = std::max(others[i].sent_by - listing_resolution_, others[i].acknowledged_after);
+    const Duration latest =
+        std::max(others[i].sent_by - listing_resolution_, others[i].acknowledged_after);
     if (latest < StampingOf(inherited_[i]).value().lead + kClockTolerance) bounds[i] = others[i];
   }
   return bounds;

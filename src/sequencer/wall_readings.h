@@ -27,7 +27,8 @@ class WallReadings {
 
   // Takes over what they left undated, whose records' dates may be early by `resolution`. The
   // store's clock had not passed `by_store`. Call it before Settle.
-  void Inherit(UndatedBatches batches, Duration resolution, std::optional<WallReading> by_store = {}) {
+  void Inherit(UndatedBatches batches, Duration resolution,
+               std::optional<WallReading> by_store = {}) {
     by_store_ = by_store;
     inherited_ = std::move(batches);
     listing_resolution_ = resolution;

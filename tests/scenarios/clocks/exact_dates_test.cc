@@ -48,7 +48,8 @@ class ExactDates : public testing::Test {
     }
   }
   // Holds "new" back in the store. Gives a date halfway through, at which LATEST gave "old".
-  Timestamp LandLate(Duration hold, Callback at_end = [] {}, Fate fate = Fate::kHold, Duration after = 2s) {
+  Timestamp LandLate(
+      Duration hold, Callback at_end = [] {}, Fate fate = Fate::kHold, Duration after = 2s) {
     cluster_.Set("lease", 20s);
     cluster_.Put("k", "old");
     TestNode& leader = cluster_.leader();
