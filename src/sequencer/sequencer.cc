@@ -342,6 +342,11 @@ void Sequencer::Seal() {
   if (std::exchange(state_changed_, false)) open_.state = state_;
   if (open_.cut) open_.state->calendar.unchecked = clock_.Unchecked();
 
+  if (open_.state && PLANTED_BUG("seals_unsound_state")) open_.state->timeline.spans.clear();
+  const Timestamp closed_before =
+      in_flight_.empty() ? views_.Load()->applied_ts() : in_flight_.back().batch.closed.ts;
+  // Once it was in the log, every node would stop at it for good.
+  INVARIANT(CanFollow(open_, closed_before), "a leader writes only a batch that nodes will apply");
   const Bytes encoded = Encode(open_);
   in_flight_.push_back({std::exchange(open_, {}), closed_at, window_.OnSent(open_bytes_)});
   in_flight_bytes_ += encoded.size();
