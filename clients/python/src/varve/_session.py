@@ -75,7 +75,9 @@ class Session:
         ]
 
     def pin(self, at: When, seconds: int, timed: TimedChange | None = None) -> Pin:
-        send: Callable[..., Any] = timed.send if timed else self.call
+        send: Callable[..., Any] = self.call
+        if timed:
+            send = timed.send
         least = self.seen.least(when_word(at), self.now)
         try:
             pin_id, ts = send("PIN", when_word(at), seconds, "TOKEN", secrets.token_hex(16))
