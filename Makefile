@@ -22,8 +22,8 @@ PREFIX ?= /usr/local
 PYTEST := /usr/bin/python3 -m pytest --dist loadgroup --durations 20
 SANITIZERS := asan tsan
 
-.PHONY: all demo test test-s3 audit audit-directory audit-s3 audit-checker models planted-bugs \
-  sanitize fuzz lint deb wheel install clean
+.PHONY: all demo test test-s3 audit audit-directory audit-s3 audit-deputies audit-checker models \
+  planted-bugs sanitize fuzz lint deb wheel install clean
 .SECONDARY:
 # Only .ci/schedule.mk knows which targets can share the machine.
 ifndef SCHEDULED
@@ -55,7 +55,7 @@ faults-directory faults-s3: faults-%: all build-check
 # With so small a fan-out, followers relay even in a small cluster.
 AUDIT := tests/audit/run --serve='--fan-out 2'
 
-audit: audit-checker
+audit: audit-checker audit-deputies
 
 audit-directory: all packages-test
 	rm -rf build/audit
@@ -63,6 +63,9 @@ audit-directory: all packages-test
 
 audit-s3: all packages-test
 	$(AUDIT) --store minio
+
+audit-deputies: all packages-test
+	$(AUDIT) --deputies 2
 
 # The checker's tests tamper with the record that the run leaves.
 audit-checker: audit-directory
