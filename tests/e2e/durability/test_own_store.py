@@ -7,6 +7,7 @@ import shutil
 import pytest
 import redis
 from harness import PATIENCE, varve, wait_until
+from minio_server import BUCKET, running_minio
 
 
 @pytest.fixture
@@ -120,16 +121,49 @@ def test_node_on_a_copy_does_not_join_the_original(start_cluster, store, tmp_pat
     assert cluster.add_node().call("GET", "k") == b"real"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a dead leader's store")
 def test_node_on_a_copy_does_not_lead_if_the_original_is_silent(start_cluster, store, tmp_path):
     cluster = start_cluster(nodes=1, store=store)
     original = cluster.nodes[0]
+    original.call("SET", "k", "real")
+    original.call("CHECKPOINT")
     original.pause()
     shutil.copytree(store, tmp_path / "copy")
     staging = cluster.add_node(wait=False, store=tmp_path / "copy")
-    wait_until(lambda: not staging.running or "leads epoch" in staging.log(), "its verdict")
-    original.resume()
-    assert not staging.running
+    expect_exit(staging, "--store-has-moved")
+    assert "claimed" not in staging.log()
+
+    original.kill()
+    varve("takeover", "--store-has-moved", "--store", tmp_path / "copy")
+    staging.start()
+    assert staging.call("GET", "k") == b"real"
+
+
+def test_node_on_a_copy_under_another_prefix_does_not_lead(start_cluster, tmp_path):
+    bucket = tmp_path / "data" / BUCKET
+    bucket.mkdir(parents=True)
+    with running_minio(tmp_path, "data"):
+        varve("init", "--store", f"s3://{BUCKET}/original")
+        cluster = start_cluster(nodes=1, store=f"s3://{BUCKET}/original")
+        cluster.leader().call("CHECKPOINT")
+        cluster.leader().kill()
+        # MinIO may still be finishing a delete.
+        with contextlib.suppress(shutil.Error):
+            shutil.copytree(bucket / "original", bucket / "copy")
+        expect_exit(cluster.add_node(wait=False, store=f"s3://{BUCKET}/copy"), "--store-has-moved")
+
+
+@pytest.mark.parametrize("how", ["stopped and copied", "killed and renamed"])
+def test_store_that_has_moved_needs_no_operator(start_cluster, store, tmp_path, how):
+    node = start_cluster(nodes=1, store=store).nodes[0]
+    node.call("SET", "k", "real")
+    node.call("CHECKPOINT")
+    if how == "stopped and copied":
+        node.stop()
+        shutil.copytree(store, tmp_path / "moved")
+    else:
+        node.kill()
+        store.rename(tmp_path / "moved")
+    assert start_cluster(nodes=1, store=tmp_path / "moved").leader().call("GET", "k") == b"real"
 
 
 def test_node_that_is_moved_to_an_old_copy_says_so(start_cluster, store, tmp_path):
