@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hooks.h"
 #include "cluster/messages/complaints.h"
 #include "log/store_pace.h"
 
@@ -194,7 +195,11 @@ Instant Election::KnockSettled(const Tail& tail, const Circumstances& given) con
 
 Instant Election::ClaimTime(const Tail& tail, const Circumstances& given) const {
   if (tail.campaigns() == 0 && tail.handover && tail.handover->name == name_) return tail.moved_at;
-  if (WasOverwritten(tail)) return claim_again_at_ + given.stagger;
+  if (WasOverwritten(tail)) {
+    // The rival may have won the number, and has a round to win yet.
+    const int requests = PLANTED_BUG("runoff_not_awaited") ? 0 : 2 * given.requests_in_a_runoff;
+    return claim_again_at_ + requests * given.request + given.stagger;
+  }
   const Duration deference = given.comes_last ? given.lease_setting / 8 + 12 * given.request : 0s;
   const Duration patience = Patience(tail, given, given.lease_setting);
   Instant due = tail.moved_at + patience;
