@@ -1,8 +1,8 @@
 # Blobs stayed small once a wide store had become slower
 
-State: partly fixed
+State: fixed
 
-Cost: none
+Cost: one more request for each blob, while even the quickest takes over 0.6 s
 
 **Found by** a tester of [the sizing of blobs](large-values-collapse.md), which caused it.
 
@@ -12,7 +12,11 @@ Cost: none
 
 **Fix.** A blob of the least size measures the distance anew.
 
-**What is left.** A blob may take 1 s in all, so where the distance alone is 0.9 s it hardly grows. A flood of large writes is then refused in part.
+**A second fix.** A blob could take 1 s in all, so where the distance alone was 0.9 s it hardly grew. After a slow blob the packer now times a request with no body, and allows 0.4 s beyond
+that distance. With 0.45 s added to each request, 240 clients committed 2,329 values in 30 s, and 152 failed, all in the first 10 s. Before, 1,365 committed and 1,031 failed.
+At 15 Mbit/s, 68 committed, against 78 and 81. At 20 Mbit/s, 163 did, against 131 and 132. Each is one run on a busy machine.
+
+**What is left.** With 0.7 s added to each request to MinIO, no such write is answered in time, with this or without. Its upload and its commit are about five requests in a row.
 
 **What lost.** A small blob that takes 0.9 s may have met a distant store or a narrow link. These designs let blobs grow there. The figures are commits of 200 KB on MinIO, on a busy machine.
 
@@ -27,4 +31,4 @@ Cost: none
 The first and the last two cost a narrow link, or gain little. The second was 660a348, and was taken out again. A stall passes for distance too, so it refused values
 up to 0.4 s before their time on a store that had just recovered. The simulator's check of errors found that in about one seed in 6,000.
 
-**Tests.** `CrowdedBlobTest.BlobsGrowAgainOnAStoreThatHasBecomeSlowButIsWide`. `OpenBugKeepsBlobsSmallIfOneUploadTakesASecond` is expected to fail.
+**Tests.** `CrowdedBlobTest.BlobsGrowAgainOnAStoreThatHasBecomeSlowButIsWide` and `BlobsGrowThoughEachUploadTakesASecond`.

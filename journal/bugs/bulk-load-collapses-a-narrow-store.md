@@ -45,6 +45,21 @@ with no read refused and no change of leader. On MinIO behind `tbf`, with a queu
 The patch also slows a load on a wide store that moves away, so that `IsNotSuspectedOfAStoreThatMovesAwayUnderLoad` fails. One window for the log and the reserve together,
 and a floor for uploads that follows the link, are the fixes left to try. Both touch what keeps a full or distant store working.
 
+**Two later tries lost too.** Three nodes each had a `tbf` to MinIO, on a busy machine, and one loader kept 100 to 800 rows under way. In 18 runs of 80 to 130 s, half of them
+with neither change, the lead never moved and no read was refused. But up to 3% of the writes failed, in bursts that were probably checkpoints and merges.
+
+| Writes that failed | 8 Mbit/s | 20 Mbit/s | 50 Mbit/s |
+| --- | --- | --- | --- |
+| As it is, 80 s | 0 of 9,100 | 485 of 21,000 | 201 of 54,600 |
+| The reserve's pieces sized by time, less a measured distance, 80 s | 0 of 8,700 | 256 of 21,600 | 0 of 51,600 |
+| The same for 130 s, and deeper at 8 and 50 | 462 of 14,550 | 456 of 37,800 | 2,256 of 96,800 |
+| That, with a floor for uploads of 128 kB/s over 1.2 times the log's rate | 36 of 13,800 | 86 of 37,500 | 1,892 of 96,800 |
+
+The smaller pieces cured none of the three simulated cases. The lower floor left 73 `UNKNOWN`s of 2,704, but a log that is late for other reasons would then starve checkpoints.
+
+The simulated case at 20 Mbit/s has a cause of its own: the leader hands over, since its checkpoints "have made no progress for 20s". Only a finished upload counts as progress, and
+three tables of 32 MiB go at once. A lower floor needs that mended first, by counting bytes as they leave.
+
 **Tests.** `NarrowStore.CarriesWhatItCanAndKeepsTheLease`, and `IsNotSuspectedOfAStoreThatMovesAwayUnderLoad` for the window's own risk.
 `OpenBugHoldsWritesForOnePieceOfTheReserve` is expected to fail. It shows the refused writes and reads. So are `OpenBugMovesTheLeadAt8Megabits` and `OpenBugMovesTheLeadAt20Megabits`.
 The first of those also expected a refused read, which was luck: in two seeds of six the lead changed 1,100 times in 400 rounds, under a tenth of the writes committed, and no read failed.

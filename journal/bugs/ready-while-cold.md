@@ -11,5 +11,9 @@ Readiness looked only at the log. It now also waits, once after each start, unti
 units whose home it is. Tables of up to 32 MiB in all need no wait. Clients that ignore `/readyz` are served as before.
 The run of 16 machines has not been repeated.
 
-`tests/e2e/availability/test_cold_start.py` shows it. A [slow peer](cold-node-waits-for-slow-peer.md) can still fail a read on a node
+A smaller one showed a gap. Four cold nodes shared 400,000 rows on a store that sent 10 MB/s, and each got 2,000 reads a second once it was ready. The leader of four or more
+is no unit's home, so it was ready after 3.6 s, and refused 7,700 reads. It now waits until it has copied as much as a home holds, or has little left to copy.
+In one run with that, all were ready after 20 to 27 s, and no read was refused. Clients that ignored `/readyz` had reads refused for 16 s, and waited up to 14 s behind their own earlier reads.
+
+`tests/e2e/availability/test_cold_start.py` and `SharedCacheTest.ColdLeaderIsNotStockedBeforeItHoldsAsMuchAsAHome` show it. A [slow peer](cold-node-waits-for-slow-peer.md) can still fail a read on a node
 that is warming.

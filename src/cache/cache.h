@@ -75,8 +75,8 @@ class Cache {
   // SetMembers, and that never means that the record is missing.
   virtual Task<std::optional<Bytes>> FindRecord(std::string name) = 0;
 
-  // False from a start until the node has fetched nearly all of the units whose home it is. Until
-  // then a read may have to wait in line for the store.
+  // False from a start until the node has fetched nearly all of the units whose home it is, or as
+  // much if it is the home of none. Until then a read may have to wait in line for the store.
   virtual bool stocked() const = 0;
   virtual bool has_disk() const = 0;
   virtual size_t memory_bytes() const = 0;

@@ -192,6 +192,18 @@ TEST_F(SharedCacheTest, LeaderIsNobodysHome) {
   EXPECT_EQ(hosts_[0].cache->disk_bytes(), 0);
 }
 
+TEST_F(SharedCacheTest, ColdLeaderIsNotStockedBeforeItHoldsAsMuchAsAHome) {
+  tuning_.cold_home_bytes = kUnit;
+  tuning_.stock_after = 3s;
+  box_.objects().conditions() = {.least_latency = 500ms, .most_latency = 500ms};
+  AddHosts(4, kGiB, {table_});
+  SetLeader(0);
+  const Cache& leader = *hosts_[0].cache;
+  for (int look = 0; look < 1000 && !leader.stocked(); ++look) box_.RunFor(10ms);
+  EXPECT_TRUE(leader.stocked());
+  EXPECT_GE(leader.disk_bytes(), table_.size / 3);
+}
+
 TEST_F(SharedCacheTest, ChangeOfLeaderCostsNoGet) {
   AddHosts(6);
   for (size_t leader = 0; leader < 2; ++leader) {

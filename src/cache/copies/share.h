@@ -29,6 +29,11 @@ class Share {
     return bytes > 0 && bytes / peers_.ring().homes() <= std::min(room(), limit);
   }
 
+  // Whether the disk holds as much as that of a home that has fetched its own units.
+  bool HoldsAHomesWorth() const {
+    return units_.bytes() >= std::min(table_bytes_ / peers_.ring().homes(), room());
+  }
+
  private:
   // The rest of the disk is for large values, and for tables that are being replaced.
   uint64_t room() const { return units_.budget() / 4 * 3; }

@@ -261,7 +261,12 @@ Task<> UnitTier::Stock() {
 }
 
 Task<> UnitTier::NoteWhenStocked() {
-  while (home_.cold()) co_await Sleep(kStockLookInterval);
+  // A leader that is no unit's home has only copies to wait for, which come as the homes fill.
+  const auto lacks_copies = [this] {
+    return peers_.ring().spares_self() && copier_.backlog_bytes() > tuning_.cold_home_bytes &&
+           !share_.HoldsAHomesWorth();
+  };
+  while (home_.cold() || lacks_copies()) co_await Sleep(kStockLookInterval);
   stocked_ = true;
 }
 
