@@ -1,8 +1,8 @@
 # On a MinIO with no inodes left, failovers stop sooner than in 0.3.0
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: on MinIO a leader has 184 crumbs for its log, not 244
 
 **Found by** a model-made test of the core.
 
@@ -10,6 +10,10 @@ Cost: none yet
 
 **Cause.** Inferred: with [latches](../latches.md) an election makes over 20 objects, but `kLastCrumbs` keeps inodes for 12. Rivals leave half-made latches, which only a leader collects. See also [the older limit](failovers-use-up-the-reserve.md).
 
-No fix has been tried.
+**Fix.** Where there are latches, 72 crumbs are kept for elections, and a candidate frees 18 at a time. It also lists the filler afresh, since it could be deleting names that were long gone.
 
-**Test.** `CostlyElection.OpenBugMakesMoreObjectsOnMinioThanTheReserveKeepsInodesFor` counts the objects. It does not show the outage.
+**The first attempt** did only that, and lasted 39 failovers. A simulated one showed a further cause: the new leader turned all free room into crumbs, had fewer than 72, and so gave none to its own log. Now it keeps a third at most of what it has had, and checkpoints sooner while crumbs are few.
+
+**What is left** is [the older limit](failovers-use-up-the-reserve.md). MinIO also holds the inodes of deleted objects in its trash for minutes.
+
+**Test.** `LastCrumbs.AreEnoughForAnElectionWithLatches`, in which blocks stand for inodes.

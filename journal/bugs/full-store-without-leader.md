@@ -18,7 +18,7 @@ One root in 256 is still kept for ever, since the search for the newest relies o
 loses its reserve. That was not attempted. A delete under a pin takes room and frees none, so it is still refused once it would take
 compaction's room: accepting it is what would leave no leader.
 
-A tester of the tools reached the same state with `restore`, which left 0.8 MiB of a 100 MiB disk free and so no room for a reserve.
-About 40,000 deletes were taken, and then there was no leader. With 3 MiB free the leader stayed.
+A `restore` that left 0.8 MiB free used to end in the same state. A leader now [goes by the room that it has](short-reserve-loses-its-leader.md), and `restore` refuses to leave under 4 MiB
+(`test_restore_refuses_to_leave_no_room_for_a_leader`). With under about 1.5 MiB, the 256 roots between two milestones still take the last room in the end.
 
 Test: `test_store_with_no_room_no_reserve_and_no_garbage_has_a_leader` in `tests/e2e/space/test_no_room.py`, expected to fail.

@@ -1,8 +1,8 @@
 # Backups cannot be read on a disk that an error has made read-only
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: none
 
 **Found by** a model-made test of backups.
 
@@ -10,6 +10,6 @@ Cost: none yet
 
 **Cause.** These commands ask for durable gets, which sync the folder. Only a read-only image, whose sync gives `EINVAL`, is spared.
 
-No fix has been tried.
+**Fix.** A command that only reads still asks for the sync, but goes on if it fails. It no longer marks or renews a file either.
 
 **Test.** `test_backups_are_read_on_a_disk_that_an_error_has_made_read_only` in `tests/e2e/backup/test_damage_beside_the_rows.py`. A preloaded `fsync` stands for the disk.

@@ -1,8 +1,8 @@
 # `verify` passes a restored store that has lost `origin`
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: none
 
 **Found by** a model-made test of backups.
 
@@ -10,6 +10,6 @@ Cost: none yet
 
 **Cause.** `LoadOrigin` takes a missing object to mean that there was no restore, though the manifest says that there was one.
 
-No fix has been tried.
+**Fix.** `verify` reports a missing `origin` if the manifest notes a restore. Release 0.1.0 wrote neither.
 
 **Test.** `test_verify_reports_that_a_restored_store_has_lost_its_origin` in `tests/e2e/backup/test_damage_beside_the_rows.py`.

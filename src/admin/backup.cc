@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/backup_commit.h"
+#include "admin/backup_room.h"
 #include "admin/backup_store.h"
 #include "admin/lineage.h"
 #include "admin/offline_tree.h"
@@ -52,23 +53,6 @@ Manifest WithBackup(Manifest manifest, const Request& request) {
   return manifest;
 }
 
-// The tables and blobs with tickets from `first` to `last`.
-Task<Result<std::vector<std::string>>> ListUploads(const Checkpoint& backups, Timestamp first,
-                                                   Timestamp last) {
-  std::vector<std::string> names;
-  for (const ObjectKind kind : {ObjectKind::kTable, ObjectKind::kBlob}) {
-    CO_ASSIGN_OR_RETURN(const auto objects,
-                        co_await backups.storage().store->List(
-                            std::string(ObjectPrefix(kind)),
-                            ObjectName(kind, {first - 1us, UINT64_MAX}), Lane::kBulk));
-    for (const ObjectInfo& object : objects) {
-      const std::optional<ObjectId> id = ParseObjectName(kind, object.name);
-      if (id && id->ticket <= last) names.push_back(object.name);
-    }
-  }
-  co_return names;
-}
-
 // Gives a new store a root before it has any backup, so that the loss of that backup's root cannot
 // look like an attempt that failed.
 Task<Result<Backups>> OpenBackups(Storage storage) {
@@ -96,6 +80,7 @@ std::string LastKey(const Tree& tree) {
 struct Stage {
   bool is_first = true;  // In this process.
   Duration length{};
+  bool compacts = true;
 };
 
 // False if there is more to copy.
@@ -120,13 +105,10 @@ Task<Status> Upload(client::Client& client, const Checkpoint& last, Timestamp ti
   ChangeCopier copier(client, next.cut.time.ts, last, writer, tally);
   CO_ASSIGN_OR_RETURN(const bool finished, co_await CopyStage(copier, last.manifest(), stage));
   if (!finished) next.cut.state.pins.clear();
-  CO_ASSIGN_OR_RETURN(const auto written, co_await writer.Finish());
+  CO_ASSIGN_OR_RETURN(const auto written, co_await writer.Finish(stage.compacts));
   CO_ASSIGN_OR_RETURN(next.cut.leadership.epoch, co_await ReignMarkOf(client, next.cut.time.ts));
   next.tree = written->manifest().tree;
-  // The last moment at which a loser knows that no root names its uploads.
-  CO_ASSIGN_OR_RETURN(const Backups newest, co_await LoadBackups(last.storage()));
-  if (newest.root.checkpoint != last.manifest().ref) co_return Overtaken();
-  co_return co_await SaveManifest(last.storage(), next);
+  co_return co_await SaveUnlessOvertaken(last, next);
 }
 
 // One that fails before its root takes its uploads with it.
@@ -134,34 +116,13 @@ Task<Result<Backups>> Attempt(client::Client& client, Request request, Backups b
                               CopyTally& tally) {
   const Checkpoint& last = *before.checkpoint;
   Manifest next = WithBackup(Renumbered(last.manifest()), request);
-  const Timestamp ticket =
-      next.closed_job_ticket - Duration(Executor::Current().Random() % kTicketsToARoot.count());
+  const Timestamp ticket = DrawTicket(next);
   const CopyCounts earlier = tally.counts;
   const Status uploaded = co_await Upload(client, last, ticket, stage, tally, next);
   if (uploaded.ok()) co_return co_await Commit(before, std::move(next));
   tally.counts = earlier;
-  if (const auto own = co_await ListUploads(last, ticket, ticket); own.ok()) {
-    std::ignore = co_await last.storage().store->Delete(*own);
-  }
+  co_await DeleteUploads(last, ticket);
   co_return uploaded.error();
-}
-
-// Deletes what killed backups have left, if anything. One of them may only be slow, so a root first
-// makes sure that it fails. That is why this waits until the store is full.
-Task<Result<std::optional<Backups>>> ClearLeftovers(Backups before) {
-  const Checkpoint& last = *before.checkpoint;
-  const Manifest next = Renumbered(last.manifest());
-  CO_ASSIGN_OR_RETURN(
-      const auto leftovers,
-      co_await ListUploads(last, last.manifest().closed_job_ticket + 1us, next.closed_job_ticket));
-  if (leftovers.empty()) {
-    // A loser's manifest holds up every sweep until the next root.
-    CO_ASSIGN_OR_RETURN(const bool swept, co_await SweepIfUnrivalled(before));
-    if (swept) co_return std::nullopt;
-  }
-  CO_RETURN_IF_ERROR(co_await SaveManifest(last.storage(), next));
-  CO_ASSIGN_OR_RETURN(const Backups cleared, co_await Commit(before, next));
-  co_return cleared;
 }
 
 // Keeps what an unfinished first backup has saved only if the cluster's history passes through it.
@@ -181,18 +142,39 @@ Task<Result<Backups>> ResumeOrStartOver(client::Client& client, Timestamp ts, Ba
   co_return co_await Commit(before, std::move(next));
 }
 
+// Needs room only for the changes and for one step of compaction, not for both at once.
+Task<Result<Backups>> AttemptInLittleRoom(client::Client& client, Request request, Backups before,
+                                          Stage stage, CopyTally& tally) {
+  stage.compacts = false;
+  CO_ASSIGN_OR_RETURN(before, co_await ClearLeftovers(before));
+  Result<Backups> after = co_await Attempt(client, request, before, stage, tally);
+  if (after.Is(ErrorCode::kFull)) {
+    CO_ASSIGN_OR_RETURN(const Backups smaller, co_await CompactInSteps(before));
+    if (smaller.root.number != before.root.number)
+      after = co_await Attempt(client, request, smaller, stage, tally);
+  }
+  if (!after.ok() || after->checkpoint->manifest().cut.state.pins.empty()) co_return after;
+  const Result<Backups> compacted = co_await CompactInSteps(*after);
+  if (compacted.ok() || compacted.Is(ErrorCode::kConflict))
+    co_return compacted.ok() ? compacted : after;
+  co_return MakeError(compacted.error().code,
+                      "the backup is saved, but compacting its store failed: {}",
+                      compacted.error().message);
+}
+
 Task<Result<Backups>> RunStage(client::Client& client, Request request, Backups before, Stage stage,
                                CopyTally& tally) {
   Result<Backups> after = co_await Attempt(client, request, before, stage, tally);
   if (after.Is(ErrorCode::kFull)) {
-    CO_ASSIGN_OR_RETURN(const std::optional<Backups> cleared, co_await ClearLeftovers(before));
-    if (cleared) after = co_await Attempt(client, request, *cleared, stage, tally);
+    after = co_await AttemptInLittleRoom(client, request, before, stage, tally);
+    co_await KeepReserve(*before.checkpoint);
   }
   if (!after.Is(ErrorCode::kFull)) co_return after;
-  co_return MakeError(ErrorCode::kFull,
-                      "{}. A backup store frees space only after a new backup is whole, and may "
-                      "need twice what it holds. Give it more room, or back up to an empty store",
-                      after.error().message);
+  co_return MakeError(
+      ErrorCode::kFull,
+      "{}. A backup store drops old backups only after a new one is whole, so the "
+      "changes must fit beside them. Give it more room, or back up to an empty store",
+      after.error().message);
 }
 
 Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage, Timestamp ts,
@@ -222,6 +204,7 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
   const Request request{lineage.id, ts, settings, options.keep, std::max(lead, Duration{})};
 
   CO_ASSIGN_OR_RETURN(Backups backups, co_await ResumeOrStartOver(client, ts, before));
+  co_await KeepReserve(*backups.checkpoint);
   CopyTally tally;
   for (Stage stage{.length = options.save_every};; stage.is_first = false) {
     CO_ASSIGN_OR_RETURN(backups, co_await RunStage(client, request, backups, stage, tally));

@@ -79,8 +79,17 @@ Manifest Renumbered(Manifest manifest) {
   return manifest;
 }
 
+Timestamp DrawTicket(const Manifest& next) {
+  return next.closed_job_ticket - Duration(Executor::Current().Random() % kTicketsToARoot.count());
+}
+
 Error Overtaken() {
   return {ErrorCode::kConflict, "another backup to this store finished first; try again"};
+}
+
+Task<Status> SaveUnlessOvertaken(const Checkpoint& last, const Manifest& next) {
+  CO_RETURN_IF_ERROR(co_await LoadIfNewest(last.storage(), last.manifest().ref));
+  co_return co_await SaveManifest(last.storage(), next);
 }
 
 Task<Result<bool>> SweepIfUnrivalled(Backups backups) {

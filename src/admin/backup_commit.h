@@ -14,7 +14,13 @@ inline constexpr Duration kTicketsToARoot{int64_t{1} << 32};
 // The same backups, under the next checkpoint's id.
 Manifest Renumbered(Manifest manifest);
 
+// For the uploads of an attempt to make `next` the newest.
+Timestamp DrawTicket(const Manifest& next);
+
 Error Overtaken();
+
+// The last moment at which a loser knows that no root names its uploads.
+Task<Status> SaveUnlessOvertaken(const Checkpoint& last, const Manifest& next);
 
 // Deletes what these backups do not need. Gives false, and deletes nothing, if a rival's root may
 // yet replace theirs. Fails with kConflict if they are no longer the newest.

@@ -17,7 +17,9 @@
 #include "client/progress_bar.h"
 #include "compaction/fetch_values.h"
 #include "custody/owned_store.h"
+#include "flow/tuning.h"
 #include "store/date.h"
+#include "store/filler.h"
 #include "store/open_store.h"
 #include "table/blob_format.h"
 
@@ -163,6 +165,18 @@ Result<Timestamp> Choose(const std::vector<Timestamp>& kept, const std::string& 
                    fmt::join(found, ", "));
 }
 
+Task<Status> CheckRoomToLead(Store& store) {
+  const uint64_t bytes = Tuning().reserve_bytes;
+  Filler filler(store);
+  const Status added = co_await filler.Add(bytes, Lane::kClient, Executor::Current());
+  co_await filler.ShrinkTo(0);
+  if (!added.Is(ErrorCode::kFull)) co_return kOk;
+  co_return MakeError(ErrorCode::kFull,
+                      "the rows fit, but leave less than the {} MiB that a leader needs. Empty the "
+                      "store, give it more room, and restore again",
+                      bytes / kMiB);
+}
+
 }  // namespace
 
 Task<Result<std::vector<Timestamp>>> ListBackups(Store& backups) {
@@ -186,6 +200,7 @@ Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Stor
   TreeWriter writer(storage.get(), {.closed_job_ticket = at});
   CO_ASSIGN_OR_RETURN(const uint64_t rows, co_await CopyRows(source.checkpoint, at, writer));
   CO_ASSIGN_OR_RETURN(const auto restored, co_await writer.Finish());
+  CO_RETURN_IF_ERROR(co_await CheckRoomToLead(owned));
   const Cut& newest = source.checkpoint->manifest().cut;
   const Duration old_lead = options.backup_clock_was_slow ? 0s : newest.time.gained;
   // The clock of the cluster that was backed up may have come this far.

@@ -62,8 +62,8 @@ Future<Status> TreeWriter::Add(RowBatch batch) {
                [this, batch = std::move(batch)]() mutable { return Enqueue(std::move(batch)); });
 }
 
-Future<Result<std::shared_ptr<const Checkpoint>>> TreeWriter::Finish() {
-  return RunOn(thread_, [this] { return Compacted(); });
+Future<Result<std::shared_ptr<const Checkpoint>>> TreeWriter::Finish(bool compacts) {
+  return RunOn(thread_, [this, compacts] { return Finished(compacts); });
 }
 
 Task<Status> TreeWriter::Enqueue(RowBatch batch) {
@@ -73,14 +73,14 @@ Task<Status> TreeWriter::Enqueue(RowBatch batch) {
   co_return written_.value_or(kOk);
 }
 
-Task<Result<std::shared_ptr<const Checkpoint>>> TreeWriter::Compacted() {
+Task<Result<std::shared_ptr<const Checkpoint>>> TreeWriter::Finished(bool compacts) {
   finishing_ = true;
   changed_.Notify();
   while (!written_) co_await changed_.Wait();
   CO_RETURN_IF_ERROR(*written_);
   // Releases up to 0.3.0 left what they could not move. It is read again.
   CO_RETURN_IF_ERROR(Apply(TreeEdit{.stop_draining = DrainHasStalled(*checkpoint_)}));
-  while (NeedsCompaction(*checkpoint_)) {
+  while (compacts && NeedsCompaction(*checkpoint_)) {
     CO_RETURN_IF_ERROR(Apply(co_await Compact(JobOn(checkpoint_))));
   }
   co_return checkpoint_;

@@ -36,13 +36,13 @@ class TreeWriter {
   // Waits for room. Keys must rise from row to row, and each row must be newer than its key's rows
   // in the tree.
   Future<Status> Add(RowBatch batch);
-  Future<Result<std::shared_ptr<const Checkpoint>>> Finish();
+  Future<Result<std::shared_ptr<const Checkpoint>>> Finish(bool compacts = true);
 
  private:
   class Cursor;
 
   Task<Status> Enqueue(RowBatch batch);
-  Task<Result<std::shared_ptr<const Checkpoint>>> Compacted();
+  Task<Result<std::shared_ptr<const Checkpoint>>> Finished(bool compacts);
   Task<> WriteRun();
   Status Apply(const Result<TreeEdit>& edit);
 

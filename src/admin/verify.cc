@@ -53,8 +53,7 @@ class Verifier {
       co_return Error{ErrorCode::kInvalid, "the store holds no finished backup"};
     }
 
-    CO_RETURN_IF_ERROR(
-        report_.Note(std::string(kOriginName), StatusOf(co_await LoadOrigin(store_, cluster_))));
+    CO_RETURN_IF_ERROR(report_.Note(std::string(kOriginName), co_await CheckOrigin(cut->state)));
     std::optional<LogPosition> first = LogPosition{cut->leadership.epoch, cut->slot + 1};
     CO_ASSIGN_OR_RETURN(const int64_t old_epochs, co_await CheckEpochs(first->epoch));
     if (first->epoch.number < old_epochs) {
@@ -73,6 +72,13 @@ class Verifier {
   }
 
  private:
+  Task<Status> CheckOrigin(const ClusterState& state) {
+    CO_ASSIGN_OR_RETURN(const std::optional<Origin> origin, co_await LoadOrigin(store_, cluster_));
+    if (origin || state.restored_on == Timestamp{}) co_return kOk;
+    co_return MakeError(ErrorCode::kNotFound, "{} is missing, though the cluster was restored",
+                        kOriginName);
+  }
+
   // Gives the newest root, if it is sound. What an older one names may rightly be gone.
   Task<Result<std::optional<Root>>> CheckRoots(bool collected) {
     CO_ASSIGN_OR_RETURN(const RootOwner owner, co_await LoadRootOwner(store_, cluster_));
@@ -153,7 +159,9 @@ class Verifier {
       const Result<format2::OldLog::End> end = co_await log.ReadToEnd();
       Roots roots(store_, cluster_, root);
       CO_ASSIGN_OR_RETURN(const Root newest, co_await roots.Advance());
-      if (end.Is(ErrorCode::kExists) || newest.cut_slot > root.cut_slot) co_return Changing();
+      // A killed leader may have left a later anchor, but only a root allows collection.
+      const bool passed = newest.number > root.number && newest.cut_slot > root.cut_slot;
+      if (end.Is(ErrorCode::kExists) || passed) co_return Changing();
       const LogPosition last = log.next();
       CO_RETURN_IF_ERROR(report_.Note(RecordName(last), StatusOf(end)));
       const Result<std::vector<Record>> records = std::move(log).Upgraded();

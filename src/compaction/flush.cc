@@ -29,12 +29,15 @@ absl::flat_hash_set<uint64_t> HashesOfLiveSamples(const Job& job) {
   return hashes;
 }
 
-Task<Result<TreeEdit>> WriteRuns(Job job, StorageTuning tuning, std::unique_ptr<RowCursor> new_rows,
+// With no tuning given, tables grow with what has been written.
+Task<Result<TreeEdit>> WriteRuns(Job job, std::optional<StorageTuning> tuning,
+                                 std::unique_ptr<RowCursor> new_rows,
                                  std::unique_ptr<RowCursor> new_tokens, Cut cut) {
   const Tree& base = job.base->manifest().tree;
   const absl::flat_hash_set<uint64_t> sampled = HashesOfLiveSamples(job);
   // A draining blob's ticket closed before the base's cut, so no row here points to one.
-  Rewriter rewriter(job, tuning, {});
+  Rewriter rewriter(job, tuning.value_or(job.base->storage().tuning), {});
+  if (!tuning) rewriter.uploader().ScaleTablesFrom(Extent::Of(base));
   TreeEdit edit;
 
   Rewrite rows = RowsOf(std::move(new_rows), Space::kRows, base, cut);
@@ -67,8 +70,7 @@ Task<Result<TreeEdit>> Flush(Job job, Generations sealed, Cut cut) {
 
 Task<Result<TreeEdit>> FlushRows(Job job, std::unique_ptr<RowCursor> new_rows,
                                  std::unique_ptr<RowCursor> new_tokens, Cut cut) {
-  const StorageTuning tuning = job.base->storage().tuning;
-  return WriteRuns(std::move(job), tuning, std::move(new_rows), std::move(new_tokens),
+  return WriteRuns(std::move(job), std::nullopt, std::move(new_rows), std::move(new_tokens),
                    std::move(cut));
 }
 

@@ -38,6 +38,7 @@ class Rewriter {
   Task<Result<std::vector<TableInfo>>> Write(Rewrite rewrite);
 
   const StorageTuning& tuning() const { return uploader_.storage().tuning; }
+  Uploader& uploader() { return uploader_; }
   BlobLedger& ledger() { return ledger_; }
   const SampleKeys& sample_keys() const { return sample_keys_; }
 

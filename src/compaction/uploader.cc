@@ -11,11 +11,20 @@ constexpr Duration kPatience = 5s;
 
 }  // namespace
 
+void Uploader::ScaleTablesFrom(const Extent& extent) {
+  growing_ = extent;
+  storage_.tuning.table_bytes = Scaled(unscaled_, extent, room_).table_bytes;
+}
+
 Task<Status> Uploader::Begin(ObjectKind kind, ObjectId id, Bytes bytes) {
   CO_RETURN_IF_ERROR(co_await WaitUntilLeft(kUploadsInFlight - 1));
   if (kind == ObjectKind::kTable) {
     table_bytes_ += bytes.size();
     storage_.cache->Keep(id, bytes);
+  }
+  if (std::optional<Extent> extent = growing_) {
+    (kind == ObjectKind::kTable ? extent->row_tables : extent->blobs) += bytes.size();
+    ScaleTablesFrom(*extent);
   }
   in_flight_.push_back(Start(scope_, Upload(kind, id, std::move(bytes))));
   co_return kOk;

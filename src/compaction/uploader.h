@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "base/future.h"
 #include "base/task.h"
@@ -22,6 +23,10 @@ class Uploader {
   Room room() const { return room_; }
   ObjectId NewId() const { return {ticket_, Executor::Current().Random()}; }
 
+  // For rows whose size is not known ahead. Tables are sized as Scaled does, for this tree with all
+  // that has been uploaded so far.
+  void ScaleTablesFrom(const Extent& extent);
+
   // Waits for room, and begins the upload. Fails if an earlier one failed.
   Task<Status> Begin(ObjectKind kind, ObjectId id, Bytes bytes);
   // Succeeds once everything is durable.
@@ -39,6 +44,8 @@ class Uploader {
   Lane lane_;
   Room room_;
   uint64_t table_bytes_ = 0;
+  const StorageTuning unscaled_ = storage_.tuning;
+  std::optional<Extent> growing_;
   std::deque<Future<Status>> in_flight_;
   TaskScope scope_;
 };

@@ -108,8 +108,18 @@ double Reserve::LogShareUsed(int64_t records) const {
   const Shares wanted = shares();
   const uint64_t used = records * kRecordFootprint + wanted.flush;
   // A reserve that is short has less than that share to give.
-  const uint64_t share = std::min(wanted.log, used + std::min(wanted.log, room_left_));
+  uint64_t left = std::min(wanted.log, room_left_);
+  if (measured_ && filler_.crumbs() < WantedCrumbs() / 2) {
+    left = std::min(left, filler_.crumbs() / 3 * kRecordFootprint);
+  }
+  const uint64_t share = std::min(wanted.log, used + left + 1);
   return static_cast<double>(used) / static_cast<double>(share);
+}
+
+// Where there was room for few, keeping them all for an election would bring one about.
+Task<> Reserve::LendCrumbs(size_t count) {
+  most_crumbs_ = std::max(most_crumbs_, filler_.crumbs());
+  return filler_.ReleaseCrumbs(count, std::min(filler_.last_crumbs(), most_crumbs_ / 3));
 }
 
 Task<> Reserve::MakeRoom(uint64_t bytes) {
@@ -117,7 +127,7 @@ Task<> Reserve::MakeRoom(uint64_t bytes) {
   if (Now() < released_at_ + kReleaseInterval) co_return;
   released_at_ = Now();
   co_await filler_.Release(bytes);
-  co_await filler_.ReleaseCrumbs(kCrumbsForARecord, kLastCrumbs);
+  co_await LendCrumbs(kCrumbsForARecord);
   if (sought_bytes_ > 0) co_await EndSearch();
   if (filler_.bytes() < shares().all()) SetFull(true);
 }
@@ -169,8 +179,8 @@ uint64_t Reserve::KeptBeside(bool flush) const {
 // job, which can borrow only while the store is full.
 uint64_t Reserve::EnoughBytes() const {
   const Shares wanted = shares();
-  const uint64_t jobs = wanted.flush + (step_expected_ ? wanted.step : 0);
-  return wanted.all() + wanted.log / 2 + (job_ended_full_ ? jobs : 0);
+  const uint64_t step = job_ended_full_ && step_expected_ ? wanted.step : 0;
+  return wanted.all() + wanted.log / 2 + wanted.flush + step;
 }
 
 Task<> Reserve::BeginJob(bool flush) {
@@ -179,7 +189,7 @@ Task<> Reserve::BeginJob(bool flush) {
   ++jobs_;
   if (!full()) co_return;
   co_await filler_.ShrinkTo(KeptBeside(flush));
-  co_await filler_.ReleaseCrumbs(kCrumbsForAJob, kLastCrumbs);
+  co_await LendCrumbs(kCrumbsForAJob);
 }
 
 void Reserve::EndJob(CheckpointId committed) {
@@ -347,7 +357,7 @@ Task<> Reserve::MeasureBesideJob() {
     SetFull(false);
   } else {
     co_await filler_.ShrinkTo(kept);
-    co_await filler_.ReleaseCrumbs(kCrumbsForAJob, kLastCrumbs);
+    co_await LendCrumbs(kCrumbsForAJob);
   }
 }
 
@@ -402,7 +412,9 @@ Task<Status> Reserve::Grow(uint64_t missing, bool hurried) {
 
 // A small reserve is in small pieces, so that it can be spent and measured finely.
 uint64_t Reserve::PieceBytes() const {
-  const uint64_t bytes = std::max(filler_.bytes() / 8, tuning_.reserve_bytes / 16);
+  uint64_t bytes = std::max(filler_.bytes() / 8, tuning_.reserve_bytes / 16);
+  // One piece must not take all the room that was spare when the store stopped being full.
+  if (room() == Room::kScarce) bytes = std::min(bytes, shares().log / 8);
   return std::clamp<uint64_t>(bytes, 2, kMostFillerBytes);
 }
 

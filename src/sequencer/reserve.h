@@ -70,6 +70,7 @@ class Reserve {
 
   Shares shares() const;
   size_t WantedCrumbs() const;
+  Task<> LendCrumbs(size_t count);
   // The filler that stays while a job borrows the rest.
   uint64_t KeptBeside(bool flush) const;
   // The filler that must fit before the store has room again.
@@ -108,6 +109,7 @@ class Reserve {
   Duration seek_pause_{};
   Slot last_slot_;
   size_t records_with_crumbs_ = 0;  // This leader's, since the log was long enough for them.
+  size_t most_crumbs_ = 0;
   bool listed_ = false;
   uint64_t unapplied_bytes_ = 0;
   bool commits_wait_ = false;

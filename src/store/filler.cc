@@ -6,6 +6,7 @@
 #include "base/async.h"
 #include "base/counter.h"
 #include "base/split_mix.h"
+#include "store/latch.h"
 #include "store/object_id.h"
 
 namespace varve {
@@ -15,6 +16,8 @@ Counter written_bytes("reserve_written_bytes", "Bytes of filler written to hold 
 
 constexpr std::string_view kPrefix = "reserve/";
 constexpr uint64_t kCrumbBytes = 1;
+// The rounds, and then the gate, the marks, an entrant, a pledged start and the anchors.
+constexpr size_t kCrumbsForLatches = 2 * kRounds + 14;
 
 std::string FillerName(uint64_t nonce) { return fmt::format("{}{:016x}", kPrefix, nonce); }
 
@@ -30,6 +33,10 @@ Task<Bytes> Draw(uint64_t seed, size_t size) {
 }
 
 }  // namespace
+
+size_t Filler::last_crumbs() const {
+  return kLastCrumbs + (NeedsLatches(store_) ? 2 * kCrumbsForLatches : 0);
+}
 
 Task<Status> Filler::List() {
   CO_ASSIGN_OR_RETURN(objects_, co_await store_.List(std::string(kPrefix), "", Lane::kLog));

@@ -9,7 +9,7 @@
 namespace varve {
 
 // If the log takes all other room, these crumbs let a candidate win an epoch and write the roots
-// that free it. There are enough for two tries.
+// that free it. There are enough for two tries, on a store that needs no latches.
 inline constexpr size_t kLastCrumbs = 12;
 
 // Objects that only hold room in the store. Nobody reads them, so any node may delete any of them.
@@ -22,6 +22,9 @@ class Filler {
   // As far as this node knows.
   uint64_t bytes() const { return bytes_; }
   size_t crumbs() const { return crumbs_.size(); }
+
+  // As kLastCrumbs, for this store.
+  size_t last_crumbs() const;
 
   // Learns what the store holds.
   Task<Status> List();

@@ -9,21 +9,24 @@ namespace {
 
 // Collection lists much of the store.
 constexpr Duration kCollectInterval = 5s;
-// For a claim, a door and a start, or for two roots.
-constexpr size_t kCrumbsAtOnce = 3;
+
+// Half of what an election takes, with its roots.
+size_t CrumbsAtOnce(const Filler& filler) { return filler.last_crumbs() / 4; }
 
 }  // namespace
 
 Task<> Salvage::MakeRoom() {
   lacked_room_after_ = node_.replica.tailer().last_batch();
+  // Leaders have spent and replaced what an earlier campaign listed.
+  std::ignore = co_await filler_.List();
   co_await filler_.Release(0);
-  co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, kLastCrumbs);
+  co_await filler_.ReleaseCrumbs(CrumbsAtOnce(filler_), filler_.last_crumbs());
   if (tasks_.empty()) tasks_.Spawn(CollectAndRest());
 }
 
 Task<> Salvage::CollectAndRest() {
   std::ignore = co_await CollectByNewestRoot();
-  co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, /*spared=*/0);
+  co_await filler_.ReleaseCrumbs(CrumbsAtOnce(filler_), /*spared=*/0);
   co_await Sleep(kCollectInterval);
 }
 
@@ -46,7 +49,7 @@ Task<Status> Salvage::OnWon(Slot last_batch) {
   if (view.checkpoint->id() < view.committed_checkpoint.id) {
     CO_RETURN_IF_ERROR(co_await node_.replica.LoadCommitted());
   }
-  co_await filler_.ReleaseCrumbs(kCrumbsAtOnce, /*spared=*/0);
+  co_await filler_.ReleaseCrumbs(CrumbsAtOnce(filler_), /*spared=*/0);
   const CheckpointPtr adopted = view.checkpoint;
   CO_RETURN_IF_ERROR(co_await writer.Publish(adopted->manifest(), node_.replica.applied_slot()));
   // It goes on beside the leader, whose rivals would not wait for a delete that hangs.

@@ -104,8 +104,9 @@ Timestamp KernelDate() {
 
 }  // namespace
 
-Directory::Directory(File root, std::optional<bool> unjournalled)
+Directory::Directory(File root, std::optional<bool> unjournalled, bool only_reads)
     : root_(std::move(root)),
+      only_reads_(only_reads),
       read_only_(IsReadOnlyImage(root_)),
       local_(IsOnLocalMount(root_)),
       unjournalled_(unjournalled.value_or(IsUnjournalled(root_))) {}
@@ -175,8 +176,8 @@ Result<File> Directory::OpenFolder(const std::string& directory) {
     if (folder.ok()) return folder;
     return Error{ErrorCode::kUnavailable, folder.error().message};
   };
-  // Clean-up jobs remove empty folders. But an epoch's is never empty, so if that has gone it has
-  // taken records with it, and the log must not go on as if it had not.
+  // Clean-up jobs remove empty folders. But an epoch's is not empty while it lasts, so if that has
+  // gone, either the epoch is over or records went with it. The log must not go on there.
   if (Result<File> folder = open();
       folder.ok() || directory.empty() || !ParentOf(directory).empty()) {
     return folder;
@@ -189,6 +190,12 @@ Result<File> Directory::OpenFolder(const std::string& directory) {
 // The bytes were synced before the name appeared, so only the names are in doubt.
 Status Directory::MakeDurable(const std::string& name, const File& object) {
   if (read_only_) return kOk;
+  // A reader builds nothing here on what it finds, and must work on a disk that has failed.
+  if (only_reads_) {
+    if (const Result<File> folder = OpenFolder(ParentOf(name)); folder.ok())
+      std::ignore = folder->Sync();
+    return kOk;
+  }
   RETURN_IF_ERROR(Establish(ParentOf(name)));
   ASSIGN_OR_RETURN(const File parent, OpenFolder(ParentOf(name)));
   RETURN_IF_ERROR(SyncName(parent, object));
@@ -315,7 +322,22 @@ Status Directory::Delete(const std::vector<std::string>& names) {
       deleted = SystemError(fmt::format("delete {} from", name), root_.path());
     }
   }
+  if (!names.empty() && ParentOf(ParentOf(names.back())) == "log/")
+    RemoveEmptyFoldersBefore(ParentOf(names.back()));
   return deleted;
+}
+
+// Once an epoch's records are being collected, all earlier epochs are over.
+void Directory::RemoveEmptyFoldersBefore(const std::string& folder) const {
+  const Result<File> parent = root_.Open(ParentOf(folder), O_RDONLY | O_DIRECTORY);
+  if (!parent.ok()) return;
+  const Result<std::vector<File::Entry>> entries = parent->Entries();
+  if (!entries.ok()) return;
+  for (const File::Entry& entry : *entries) {
+    const std::string name = ParentOf(folder) + entry.name + '/';
+    if (name.size() == folder.size() && name < folder)
+      unlinkat(root_.fd(), name.c_str(), AT_REMOVEDIR);
+  }
 }
 
 Duration Directory::Tidy(Instant now) {

@@ -20,8 +20,8 @@ namespace varve {
 // Store's, but calls block. Any thread may call.
 class Directory {
  public:
-  // `unjournalled` is as IsUnjournalled says, unless it is given.
-  explicit Directory(File root, std::optional<bool> unjournalled = {});
+  // `unjournalled` is as IsUnjournalled says, unless it is given. `only_reads` is StoreOptions'.
+  explicit Directory(File root, std::optional<bool> unjournalled = {}, bool only_reads = false);
 
   // Waits for a turn, and says how many of the bytes that are left to write in it.
   using Pace = std::function<size_t(size_t left)>;
@@ -57,11 +57,13 @@ class Directory {
   void ReadClock();
   Status Publish(const std::string& temporary, const std::string& name) const;
   Status CheckIsAtPath() const;
+  void RemoveEmptyFoldersBefore(const std::string& folder) const;
   Result<std::shared_ptr<const File>> OpenObject(const std::string& name);
   Status ListInto(const std::string& prefix, const NameRange& range,
                   std::vector<ObjectInfo>& objects) const;
 
   const File root_;
+  const bool only_reads_;
   const bool read_only_;
   const bool local_;
   const bool unjournalled_;

@@ -20,8 +20,10 @@ constexpr size_t kClientThreads = 16;
 // Runs a Directory's blocking calls on the threads of their lane.
 class DirectoryBackend : public Backend {
  public:
-  DirectoryBackend(File root, const StoreTuning& tuning)
-      : tuning_(tuning), journal_(CheckJournal(root)), directory_(std::move(root)) {
+  DirectoryBackend(File root, const StoreOptions& options)
+      : tuning_(options.tuning),
+        journal_(CheckJournal(root)),
+        directory_(std::move(root), {}, options.only_reads) {
     TidyAfter(0s);
   }
   // The creates that are under way are waited for.
@@ -152,7 +154,7 @@ Result<std::unique_ptr<Backend>> OpenDirectoryBackend(const std::string& path,
                  root.error().message};
   }
   RETURN_IF_ERROR(CheckMount(*root, options.only_reads));
-  return std::make_unique<DirectoryBackend>(*std::move(root), options.tuning);
+  return std::make_unique<DirectoryBackend>(*std::move(root), options);
 }
 
 }  // namespace varve

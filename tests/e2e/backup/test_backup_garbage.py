@@ -3,7 +3,6 @@
 import os
 import shutil
 
-import pytest
 from backup.test_backup_races import (  # noqa: F401
     BACKUPS,
     back_up_directly,
@@ -61,28 +60,16 @@ def leave_free(disk, size):
     (disk / "another program's").write_bytes(bytes(shutil.disk_usage(disk).free - size))
 
 
-def fail_if_full(result):
-    if "FULL" in result.stderr:
-        pytest.fail(result.stderr)
-    assert result.returncode == 0, result.stderr
-
-
-needs_more_room = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/backup-needs-more-room.md"
-)
-
-
-@needs_more_room
 def test_a_killed_backups_leftovers_make_way_with_no_block_free(serve, small_disk):  # noqa: F811
     node, backups = serve(), small_disk / "backups"
     node.call("PUT", "key", os.urandom(100_000))
     back_up(node, backups)
     (backups / "blobs" / f"{(1 << 32) + 1:016x}-{7:016x}").write_bytes(bytes(20 << 20))
     leave_free(small_disk, 0)
-    fail_if_full(back_up(node, backups, check=False))
+    back_up(node, backups)
+    assert shutil.disk_usage(small_disk).free > 19 << 20
 
 
-@needs_more_room
 def test_twice_the_room_is_enough_however_much_has_changed(serve, small_disk):  # noqa: F811
     node, backups = serve(), small_disk / "backups"
 
@@ -94,4 +81,6 @@ def test_twice_the_room_is_enough_however_much_has_changed(serve, small_disk):  
     back_up(node, backups, "--keep", 1)
     leave_free(small_disk, shutil.disk_usage(small_disk).used * 5 // 4)
     write_all_rows()
-    fail_if_full(back_up(node, backups, "--keep", 1, check=False))
+    back_up(node, backups, "--keep", 1)
+    varve("restore", "--from", backups, "--store", small_disk.parent / "restored")
+    assert serve(small_disk.parent / "restored").digest() == node.digest()

@@ -1,11 +1,15 @@
 """`verify` and `restore` beside damage that has cost no row."""
 
 import os
+import stat
 import subprocess
 
 import pytest
+from backup.test_backup_races import folder, proxy  # noqa: F401
 from backups import back_up
-from harness import varve
+from harness import varve, wait_until
+from minio_server import BUCKET
+from release_data import Release
 
 # What ext4 answers once an error has made it read-only.
 NO_SYNCS = """
@@ -21,7 +25,6 @@ def backups(start_cluster, tmp_path):
     return tmp_path / "backups"
 
 
-@pytest.mark.xfail(reason="a reader syncs the folder too")
 def test_backups_are_read_on_a_disk_that_an_error_has_made_read_only(backups, tmp_path):
     shim = tmp_path / "no_syncs.so"
     build = ["gcc", "-shared", "-fPIC", "-o", shim, "-xc", "-"]
@@ -29,12 +32,44 @@ def test_backups_are_read_on_a_disk_that_an_error_has_made_read_only(backups, tm
     failed_disk = os.environ | {"LD_PRELOAD": str(shim)}
     varve("restore", "--list", "--from", backups, env=failed_disk)
     varve("verify", "--store", backups, env=failed_disk)
+    assert not [path for path in backups.rglob("*") if path.stat().st_mode & stat.S_ISVTX]
 
 
-@pytest.mark.xfail(reason="it looks like a cluster that was never restored")
 def test_verify_reports_that_a_restored_store_has_lost_its_origin(backups, tmp_path):
     restored = tmp_path / "restored"
     varve("restore", "--from", backups, "--store", restored)
     varve("verify", "--store", restored)
     (restored / "origin").unlink()
-    assert varve("verify", "--store", restored, check=False).returncode != 0
+    done = varve("verify", "--store", restored, check=False)
+    assert (done.returncode, "origin is missing" in done.stdout + done.stderr) == (1, True), done
+
+
+def upload(directory, prefix, settings):
+    command = ["curl", "-fsS", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u"]
+    command.append("{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**settings))
+    for path in filter(os.path.isfile, directory.rglob("*")):
+        command += [
+            "-T",
+            path,
+            f"{settings['AWS_ENDPOINT_URL']}/{prefix}/{path.relative_to(directory)}",
+        ]
+    subprocess.run(command, check=True)
+
+
+def test_verify_passes_an_upgrade_that_was_killed_after_an_anchor(
+    proxy,  # noqa: F811
+    folder,  # noqa: F811
+    start_cluster,
+    tmp_path,
+):
+    old = Release("0.2.0", tmp_path) / "store"
+    old_roots = len(list((old / "roots").iterdir()))
+    upload(old, f"{BUCKET}/old", proxy.direct)
+    store, roots = f"s3://{BUCKET}/old", folder.parent / "old" / "roots"
+    node = start_cluster(nodes=1, store=store).leader()
+    wait_until(lambda: len(list(roots.iterdir())) >= old_roots + 2, "a settled root")
+    with proxy.holding("PUT", "/roots/") as wait_until_held:
+        node.call("CHECKPOINT")
+        wait_until_held()
+        node.kill()
+        varve("verify", "--store", store, env=proxy.direct)

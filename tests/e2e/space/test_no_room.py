@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import re
 import time
 
 import pytest
@@ -39,28 +40,65 @@ def test_store_with_no_room_no_reserve_and_no_garbage_has_a_leader(disk, start_c
     node.call("GET", "k")
 
 
-def back_up_changes_until_full(node, store):
-    """More than half of the disk is live, so a merge has no room, though each backup's rows do."""
-    keys = [f"key/{number:06}" for number in range(72_000)]
-    for changed in [keys, *(keys[turn::20] for turn in range(12))]:
-        for start in range(0, len(changed), 1800):
-            ops = [("PUT", key, os.urandom(500)) for key in changed[start : start + 1800]]
-            wait_until(lambda ops=ops: node.call("COMMIT", *itertools.chain(*ops)), "a commit")
-        result = back_up(node, store, "--keep=1", check=False)
-        if result.returncode != 0:
-            break
-    return result
+def test_failovers_leave_no_folders_and_a_paused_leader_comes_back(tmp_path, start_cluster):
+    varve("init", "--store", tmp_path / "store")
+    cluster = start_cluster(store=tmp_path / "store")
+    paused = cluster.leader()
+    paused.call("SET", "k", "before")
+    paused.pause()
+    other = next(node for node in cluster.nodes if node is not paused)
+    wait_until(lambda: other.call("SET", "k", "during"), "a successor")
+
+    def only_one_folder_is_left():
+        other.call("CHECKPOINT")
+        return len(list((tmp_path / "store" / "log").iterdir())) == 1
+
+    wait_until(only_one_folder_is_left)
+    paused.resume()
+    assert wait_until(lambda: paused.call("GET", "k")) == b"during"
+    wait_until(lambda: paused.call("SET", "k", "after"), "a write")
+
+
+def test_restore_refuses_to_leave_no_room_for_a_leader(disk, start_cluster, tmp_path):
+    back_up(start_cluster(1).leader(), tmp_path / "backups")
+    (disk / "another program's").write_bytes(bytes(63 << 20))
+    done = varve("restore", "--from", tmp_path / "backups", "--store", disk / "store", check=False)
+    assert (done.returncode, "that a leader needs" in done.stderr) == (1, True), done
+
+
+KEYS = [f"key/{number:06}" for number in range(72_000)]
+
+
+def change(node, keys):
+    """All of KEYS take more than half of the disk."""
+    for start in range(0, len(keys), 1800):
+        ops = [("PUT", key, os.urandom(500)) for key in keys[start : start + 1800]]
+        wait_until(lambda ops=ops: node.call("COMMIT", *itertools.chain(*ops)), "a commit")
 
 
 def test_backup_store_that_is_full_says_what_to_do(disk, start_cluster):
-    result = back_up_changes_until_full(start_cluster(1).leader(), disk / "backups")
+    node = start_cluster(1).leader()
+    change(node, KEYS)
+    back_up(node, disk / "backups")
+    kept = varve("restore", "--list", "--from", disk / "backups").stdout
+    change(node, KEYS)
+    result = back_up(node, disk / "backups", "--keep=1", check=False)
     assert (result.returncode, "Give it more room" in result.stderr) == (1, True), result
     varve("verify", "--store", disk / "backups")
+    assert varve("restore", "--list", "--from", disk / "backups").stdout == kept
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merge needs room for a copy")
-def test_backup_store_with_room_for_the_changes_takes_them(disk, start_cluster):
-    assert back_up_changes_until_full(start_cluster(1).leader(), disk / "backups").returncode == 0
+def test_backup_store_with_room_for_the_changes_takes_them(disk, start_cluster, tmp_path):
+    node, digests = start_cluster(1).leader(), []
+    for changed in [KEYS, *(KEYS[turn::20] for turn in range(12))]:
+        change(node, changed)
+        back_up(node, disk / "backups", "--keep=2")
+        digests.append(node.digest())
+    varve("verify", "--store", disk / "backups")
+    listed = varve("restore", "--list", "--from", disk / "backups").stdout
+    for ts, digest in zip(re.findall(r"\d{16}", listed), digests[-2:], strict=True):
+        varve("restore", "--from", disk / "backups", "--at", ts, "--store", tmp_path / ts)
+        assert start_cluster(1, store=tmp_path / ts).leader().digest() == digest
 
 
 def test_a_killed_backups_temporary_file_fails_one_backup_at_most(disk, start_cluster):

@@ -140,6 +140,23 @@ TEST_P(FullStore, IsFreedWithLittleMoreOfItsReserveThanTheLogsShare) {
   ExpectRoomWithin(1min);
 }
 
+TEST_P(FullStore, RefusesABurstOnlyBriefly) {
+  const int rows = static_cast<int>(kCapacity / 3 / GetParam().value_bytes);
+  TestNode& leader = cluster_.leader();
+  int spells = 0;
+  while (written_ < 5 * rows) {
+    Commit commit;
+    while (std::ssize(commit.ops) < GetParam().rows_in_commit / 4) {
+      commit.ops.push_back({.key = Key(written_++ * 7 % rows), .value = Bytes(Incompressible())});
+    }
+    if (leader.Submit(commit).ok()) continue;
+    ++spells;
+    cluster_.RunFor(100ms);
+    cluster_.WaitUntil([&] { return !leader.view()->state->store_full; }, "room", 10s);
+  }
+  EXPECT_GT(spells, 0);
+}
+
 TEST_P(FullStore, IsFreedByLoweringTheRetention) {
   cluster_.Set("retention", 24h);
   Fill(static_cast<int>(kCapacity / 4 / GetParam().value_bytes));

@@ -1,0 +1,103 @@
+#include "admin/backup_room.h"
+
+#include <algorithm>
+#include <array>
+
+#include "admin/backup_commit.h"
+#include "compaction/jobs.h"
+#include "store/filler.h"
+
+namespace varve {
+namespace {
+
+constexpr uint64_t kLeastReserveBytes = 32 * kKiB;
+// Those that free the most go first.
+constexpr std::array kChoresInOrder = {Chore::kPurge, Chore::kDrain, Chore::kMerge};
+// A chore tries steps of these fractions of the usual size, and is given up if the last fails.
+constexpr std::array<uint64_t, 3> kStepDivisors = {1, 8, 64};
+
+// The tables and blobs with tickets from `first` to `last`.
+Task<Result<std::vector<std::string>>> ListUploads(const Checkpoint& backups, Timestamp first,
+                                                   Timestamp last) {
+  std::vector<std::string> names;
+  for (const ObjectKind kind : {ObjectKind::kTable, ObjectKind::kBlob}) {
+    CO_ASSIGN_OR_RETURN(const auto objects,
+                        co_await backups.storage().store->List(
+                            std::string(ObjectPrefix(kind)),
+                            ObjectName(kind, {first - 1us, UINT64_MAX}), Lane::kBulk));
+    for (const ObjectInfo& object : objects) {
+      const std::optional<ObjectId> id = ParseObjectName(kind, object.name);
+      if (id && id->ticket <= last) names.push_back(object.name);
+    }
+  }
+  co_return names;
+}
+
+Task<Status> SaveStep(Job job, Manifest& next) {
+  CO_ASSIGN_OR_RETURN(const TreeEdit edit, co_await Compact(job));
+  ApplyEdit(edit, next.tree);
+  co_return co_await SaveUnlessOvertaken(*job.base, next);
+}
+
+}  // namespace
+
+Task<> DeleteUploads(const Checkpoint& last, Timestamp ticket) {
+  if (const auto own = co_await ListUploads(last, ticket, ticket); own.ok()) {
+    std::ignore = co_await last.storage().store->Delete(*own);
+  }
+}
+
+Task<> KeepReserve(const Checkpoint& last) {
+  const uint64_t wanted = kLeastReserveBytes + 2 * Extent::Of(last.manifest().tree).manifest;
+  Filler reserve(*last.storage().store);
+  if (const Status listed = co_await reserve.List(); listed.ok() && reserve.bytes() < wanted) {
+    std::ignore =
+        co_await reserve.Add(2 * wanted - reserve.bytes(), Lane::kClient, Executor::Current());
+  }
+}
+
+Task<Result<Backups>> ClearLeftovers(Backups before) {
+  const Checkpoint& last = *before.checkpoint;
+  Filler reserve(*last.storage().store);
+  co_await reserve.Release(UINT64_MAX);
+  const Manifest next = Renumbered(last.manifest());
+  CO_ASSIGN_OR_RETURN(
+      const auto leftovers,
+      co_await ListUploads(last, last.manifest().closed_job_ticket + 1us, next.closed_job_ticket));
+  if (leftovers.empty()) {
+    // A loser's manifest holds up every sweep until the next root.
+    CO_ASSIGN_OR_RETURN(const bool swept, co_await SweepIfUnrivalled(before));
+    if (swept) co_return before;
+  }
+  CO_RETURN_IF_ERROR(co_await SaveManifest(last.storage(), next));
+  co_return co_await Commit(before, next);
+}
+
+Task<Result<Backups>> CompactInSteps(Backups backups) {
+  for (ByChore<size_t> failures;;) {
+    const CheckpointPtr last = backups.checkpoint;
+    const Backlog backlog = BacklogOf(*last, Room::kShort);
+    const auto* chore = std::ranges::find_if(kChoresInOrder, [&](Chore each) {
+      return backlog[each] > 0 && failures[each] < kStepDivisors.size();
+    });
+    if (chore == kChoresInOrder.end()) co_return backups;
+
+    Manifest next = Renumbered(last->manifest());
+    const uint64_t usual = StepBytes(Extent::Of(next.tree), last->storage().tuning);
+    const Job job{.base = last,
+                  .ticket = DrawTicket(next),
+                  .room = Room::kShort,
+                  .most_bytes = usual / kStepDivisors[failures[*chore]],
+                  .chore = *chore,
+                  .unreadable_value = UnreadableValue::kFailsTheJob};
+    if (const Status saved = co_await SaveStep(job, next); saved.ok()) {
+      CO_ASSIGN_OR_RETURN(backups, co_await Commit(backups, std::move(next)));
+    } else {
+      co_await DeleteUploads(*last, job.ticket);
+      if (!saved.Is(ErrorCode::kFull)) co_return saved.error();
+      ++failures[*chore];
+    }
+  }
+}
+
+}  // namespace varve
