@@ -17,8 +17,8 @@ Result<StorePlace> PlaceOfFile(const std::filesystem::path& path) {
   struct stat status{};
   utsname machine{};
   std::error_code failure;
-  const std::string whole = std::filesystem::canonical(path, failure);
-  if (failure || stat(whole.c_str(), &status) != 0 || uname(&machine) != 0) {
+  const std::string whole = std::filesystem::absolute(path, failure).lexically_normal();
+  if (failure || stat(path.c_str(), &status) != 0 || uname(&machine) != 0) {
     return SystemError("stat", path.native());
   }
   return StorePlace{Checksum(machine.nodename + whole), status.st_ino};

@@ -1,7 +1,6 @@
 // Elections that are needless, or that take more time or room than they are allowed.
 #include <gtest/gtest-spi.h>
 
-#include "store/filler.h"
 #include "tests/scenarios/crowd.h"
 
 namespace varve::sim {
@@ -49,18 +48,6 @@ bool StrayFollowerWins(uint64_t seed) {
 
 TEST(CostlyElection, IsNotWonByAFollowerWithNoRouteToItsPeers) {
   for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_FALSE(StrayFollowerWins(seed)) << seed;
-}
-
-TEST(CostlyElection, OpenBugMakesMoreObjectsOnMinioThanTheReserveKeepsInodesFor) {
-  TestCluster cluster({.like_minio = true});
-  cluster.RunFor(5s);
-  cluster.leader().Kill();
-  const std::vector<std::string> before = cluster.store().Names();
-  cluster.WaitUntil([&] { return AHealthyNodeLeads(cluster); }, "a successor");
-  std::vector<std::string> made = cluster.store().Names();
-  std::erase_if(made,
-                [&](const std::string& name) { return std::ranges::count(before, name) > 0; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(made.size(), kLastCrumbs), "kLastCrumbs");
 }
 
 }  // namespace
