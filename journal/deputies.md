@@ -81,6 +81,7 @@ The samples of all three are from the scene in which the store stops. The audit 
 The third is one `GETDEL` that found nothing to delete. The audit has yet to learn this mode's promise, so it cannot pass in it. No other check failed.
 
 It has since learnt it. The store is stopped for 30 s longer, and the three checks begin when the panel has lapsed. That found [a bug](bugs/dismissed-leader-understates-lag.md).
+Seed 856752 then failed, because the three nodes that one scene keeps away were the whole panel, and the rest rightly waited. The third now goes once another node leads.
 
 ## Wrong guesses
 

@@ -93,7 +93,10 @@ class Director:
             lambda name: self._faults.down([name], SIGKILL, self._rng.choice(["old", "empty"])),
         ]
         with ExitStack() as stack:
-            for name, fault in zip(away, cycle(faults)):
+            for gone, (name, fault) in enumerate(zip(away, cycle(faults))):
+                # Nobody may take over while the whole panel is away, so one is replaced first.
+                if 0 < self._world.settings.deputies <= gone:
+                    operator.leader(names[gone:])
                 stack.enter_context(fault(name))
             known = store.roots()[-1]
             # The root that the paused leader would write next, unless that is a milestone.
