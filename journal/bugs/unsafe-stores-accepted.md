@@ -11,7 +11,7 @@ Cost: one more request to MinIO in each trial. Stores that were accepted are now
 | MinIO without `MINIO_FS_OSYNC`, though `VARVE_S3_SYNCS` says that it syncs | `/minio/admin/v3/info` lists each server's variables. | `test_minio_is_asked_whether_it_syncs` |
 | A second pool that the races miss | The list of drives counts the pools. | `test_a_second_pool_is_refused_though_no_race_shows_it`, with that list mocked |
 | Half parity, behind a proxy that drops the quorums | The same list gives the parity. MinIO gives its default there until it has read its settings, so the node asks for 5 s, and then exits with 1, not 2. | `test_half_parity_is_refused_behind_a_proxy_that_drops_the_quorums` |
-| MinIO with `/minio/` hidden | Its name, or its header on a missed `HEAD`. With virtual addressing, those paths are now asked of the endpoint's own host, which has no test. | `Trial.RefusesAMinioWhoseProxyHidesItsLayout`, on a mock |
+| MinIO with `/minio/` hidden | Its name, or its header on a missed `HEAD`. With virtual addressing, those paths are now asked of the endpoint's own host, which was tried once and has no test. | `Trial.RefusesAMinioWhoseProxyHidesItsLayout`, on a mock |
 | `nobarrier` and its like, beyond ext4 | The mount's options. Only Btrfs was run. | `test_other_mounts_that_a_power_cut_harms_are_refused` |
 | No journal under an overlay | The path of the upper layer leads nowhere in a container. But `statfs` gives that layer's totals, which pick it out among the other mounts. | The same |
 | Memory | The type. `/tmp` and `/dev/shm` stay allowed, since whoever names them asks for a trial. | The same |
