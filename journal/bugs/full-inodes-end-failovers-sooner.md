@@ -14,6 +14,6 @@ Cost: on MinIO a leader has 184 crumbs for its log, not 244
 
 **The first attempt** did only that, and lasted 39 failovers. A simulated one showed a further cause: the new leader turned all free room into crumbs, had fewer than 72, and so gave none to its own log. Now it keeps a third at most of what it has had, and checkpoints sooner while crumbs are few.
 
-**What is left** is [the older limit](failovers-use-up-the-reserve.md). MinIO also holds the inodes of deleted objects in its trash for minutes.
+**What is left** is [the older limit](failovers-use-up-the-reserve.md): one rerun lasted 48 failovers, and then had no leader for 45 s. MinIO also holds the inodes of deleted objects in its trash for minutes.
 
 **Test.** `LastCrumbs.AreEnoughForAnElectionWithLatches`, in which blocks stand for inodes.

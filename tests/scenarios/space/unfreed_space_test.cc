@@ -1,4 +1,6 @@
 // The room of deleted rows comes back, however little room there is to work in.
+#include <gtest/gtest-spi.h>
+
 #include "base/split_mix.h"
 #include "tests/scenarios/stories.h"
 
@@ -197,6 +199,22 @@ TEST_F(DeletedRows, ArePurgedWithTheReservesRoom) {
   EXPECT_EQ(cluster_.times_reached("reserve.store_full"), 1);
   EXPECT_FALSE(full());
   EXPECT_LT(store_.TotalBytes("tables/"), rows * 3000 * 0.9);
+}
+
+TEST_F(DeletedRows, OpenBugFillTheStoreAgainJustAfterItHasRoom) {
+  cluster_.Set("retention", 1s);
+  store_.SetCapacity(24 * kMiB);
+  bool refilled = false;
+  for (int turn = 0; turn < 10'000 && !refilled; ++turn) {
+    std::ignore = PutRows(turn % 32, 128, 2 * kKiB, /*stride=*/32);
+    if (!full()) continue;
+    cluster_.WaitUntil([&] { return !full(); }, "room");
+    const uint64_t spells = cluster_.times_reached("reserve.rebuilt");
+    cluster_.RunFor(300ms);
+    refilled = cluster_.times_reached("reserve.store_full") > spells;
+  }
+  RecordProperty("spells", static_cast<int>(cluster_.times_reached("reserve.rebuilt")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(refilled), "refilled");
 }
 
 }  // namespace
