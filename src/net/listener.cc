@@ -26,11 +26,16 @@ Error CannotListen(const Address& address) {
   return MakeError(code, "cannot listen on {}: {}", address.ToString(), cause);
 }
 
+Status ListenOn(const Descriptor& port, const Address& address) {
+  if (listen(port.number(), kBacklog) != 0) return CannotListen(address);
+  return kOk;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Listener>> Listener::Open(const Address& address) {
   ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, Bind(address));
-  RETURN_IF_ERROR(listener->Listen());
+  RETURN_IF_ERROR(ListenOn(listener->socket_, listener->address()));
   return listener;
 }
 
@@ -52,14 +57,13 @@ Result<std::unique_ptr<Listener>> Listener::Bind(const Address& address) {
 }
 
 Status Listener::Listen() {
-  const Address bound = address();
-  if (listen(socket_.number(), kBacklog) != 0) return CannotListen(bound);
-  return kOk;
+  clear_at_ = Now();  // The process may be paused before it gets to Start.
+  return ListenOn(socket_, address());
 }
 
 void Listener::Start(Handler handler) {
   handler_ = std::move(handler);
-  clear_at_ = Now();
+  if (clear_at_.load() == kLongAgo) clear_at_ = Now();
   Attach(std::move(socket_), EPOLLIN);
 }
 

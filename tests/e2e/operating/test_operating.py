@@ -185,6 +185,27 @@ def test_a_write_sent_to_a_node_that_was_paused_while_starting_is_not_applied(st
     assert node.call("GET", "k") is None
 
 
+def test_a_write_sent_to_a_node_that_was_paused_as_its_port_opened_is_refused(start_cluster):
+    node = start_cluster(1, lease="2s").nodes[0]
+    node.kill()
+    node.start(wait=False)
+    deadline = time.monotonic() + PATIENCE
+    while True:
+        with contextlib.suppress(ConnectionRefusedError):
+            client = socket.create_connection(("127.0.0.1", node.port), PATIENCE)
+            break
+        assert time.monotonic() < deadline
+        time.sleep(0.0001)  # The pause should come before the node has accepted anyone.
+    with client:
+        node.pause()
+        client.sendall(b"SET k v\r\n")
+        time.sleep(6)
+        node.resume()
+        assert client.recv(100).startswith(b"-LAGGING")
+    node.wait_until_ready()
+    assert node.call("GET", "k") is None
+
+
 def test_the_password_is_needed_and_never_shown(start_cluster, tmp_path):
     password = "open-sesame-1729"
     password_file = tmp_path / "password"
