@@ -26,7 +26,7 @@ The proof needs the machines to look alike. Each of these tells them apart, and 
 
 | Sign | Stops | Is missing when |
 | --- | --- | --- |
-| `/etc/fstab` names the mount point | `init`, `up`, `backup`, `restore` | Something else mounts the volume |
+| `/etc/fstab` or [a mount unit](bugs/mount-points-that-were-overlooked.md) names the mount point | `init`, `up`, `backup`, `restore` | Something else mounts the volume |
 | A note in the user's state directory, from an earlier run | The same | The user has no lasting home, or a container is given the host's bare mount point |
 | The note in a node's cache directory | `serve`, `up`, `init --if-needed --cache-dir` | The node is new, or has no cache directory |
 

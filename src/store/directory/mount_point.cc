@@ -8,6 +8,9 @@
 #include <fstream>
 #include <memory>
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include "base/envelope.h"
 
 namespace varve {
@@ -25,6 +28,21 @@ std::string MountPointOf(const std::string& path, const char* table) {
     if (path.starts_with(point) && point.size() > deepest.size()) deepest = point;
   }
   return deepest;
+}
+
+// Where a unit of systemd mounts its volume, ending in "/". Empty for any other file.
+std::string MountPointIn(const fs::path& unit) {
+  std::string point;
+  if (unit.extension() != ".mount") return point;
+  std::ifstream file(unit);
+  for (std::string line; std::getline(file, line);) {
+    const std::pair<std::string, std::string> setting =
+        absl::StrSplit(line, absl::MaxSplits('=', 1));
+    if (absl::StripAsciiWhitespace(setting.first) != "Where") continue;
+    const std::string where(absl::StripAsciiWhitespace(setting.second));
+    point = (fs::path(where) / "").lexically_normal();
+  }
+  return point;
 }
 
 // The file that says which mount point the store at `path` was last under. Empty for a user with no
@@ -68,11 +86,21 @@ Status CheckVolumeIsMounted(const std::string& path) {
                      "volume. If it is gone for good, remove {}",
                      path, point, sign);
   };
-  if (const std::string listed = MountPointOf(place, "/etc/fstab");
-      is_new && listed.size() > mounted.size()) {
-    return refuse(listed, "it from /etc/fstab");
-  }
   if (is_new) {
+    // The table may name the mount point by the same link as `path` does.
+    const std::string given = (fs::absolute(path, error) / "").lexically_normal();
+    for (const std::string& name : {place, given}) {
+      const std::string listed = fs::weakly_canonical(MountPointOf(name, "/etc/fstab"), error) / "";
+      if (listed.size() > mounted.size() && place.starts_with(listed)) {
+        return refuse(listed, "it from /etc/fstab");
+      }
+    }
+    for (const auto& unit : fs::directory_iterator("/etc/systemd/system", error)) {
+      const std::string point = MountPointIn(unit);
+      if (point.size() > mounted.size() && place.starts_with(point)) {
+        return refuse(point, unit.path());
+      }
+    }
     if (noted.size() > mounted.size()) return refuse(noted, note);
     // Another store's note may name a mount that only its process had, such as a service's private
     // /tmp. So it counts only if it names an empty folder.

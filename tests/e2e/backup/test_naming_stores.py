@@ -74,6 +74,32 @@ def test_no_store_is_made_where_a_volume_is_missing(
     assert not store.exists()
 
 
+@pytest.mark.parametrize(
+    ("file", "text", "folder"),
+    [
+        ("fstab", "none {} tmpfs defaults 0 0\n", "link"),
+        ("systemd/system/data.mount", "[Mount]\nWhat=tmpfs\nWhere={}\nType=tmpfs\n", "point"),
+        ("systemd/system/data.mount", "[Mount]\r\n  Where = {}/ \r\n", "point"),
+    ],
+    ids=["link in fstab", "mount unit", "untidy mount unit"],
+)
+def test_no_store_is_made_where_the_system_expects_a_volume(tmp_path, file, text, folder):
+    point, etc = tmp_path / "point", tmp_path / "etc"
+    point.mkdir()
+    (tmp_path / "link").symlink_to(point)
+    (etc / file).parent.mkdir(parents=True)
+    (etc / file).write_text(text.format(tmp_path / folder))
+    unmounted, state = f"mount --bind {etc} /etc", {"XDG_STATE_HOME": str(tmp_path / "state")}
+    init = ("init", "--if-needed", "--store", tmp_path / folder / "store")
+
+    refused = with_mounts(unmounted, *init, **state)
+    assert not any(point.iterdir())
+    assert (refused.returncode, f"/etc/{file}" in refused.stderr) == (1, True), refused.stderr
+    assert with_mounts(unmounted, "init", "--store", f"{point}2", **state).returncode == 0
+    mounted = f"{unmounted} && mount -t tmpfs tmpfs {point}"
+    assert with_mounts(mounted, *init, **state).returncode == 0
+
+
 def test_one_stores_note_guards_its_whole_volume(backups, tmp_path):
     point, state = tmp_path / "point", {"XDG_STATE_HOME": str(tmp_path / "state")}
     point.mkdir()
