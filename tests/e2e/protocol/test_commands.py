@@ -281,6 +281,20 @@ def test_a_write_with_no_verdict_is_unknown_and_its_token_settles_it(start_clust
     assert [row for row in db("HISTORY", "k") if row[1] == b"w"] == [[written, b"w"]]
 
 
+def test_a_write_to_a_leader_paused_past_its_lease_gets_a_true_error(start_cluster, connect):
+    cluster = start_cluster(nodes=1, lease="1s")
+    leader, follower = cluster.nodes[0], cluster.add_node(never_lead=True)
+    db = connect(follower)
+    wait_until(lambda: follower.call("PUT", "k", "v"))
+    leader.pause()
+    error = db("PUT", "k", "w").word
+    leader.resume()
+    # No write commits after a later one of its connection.
+    wait_until(lambda: isinstance(db("PUT", "later", "v"), int))
+    outcomes = {("NOLEADER", b"v"), ("UNKNOWN", b"v"), ("UNKNOWN", b"w")}
+    assert (error, wait_until(lambda: follower.call("GET", "k"))) in outcomes
+
+
 @pytest.mark.parametrize("lost", [False, True])
 def test_a_damaged_or_missing_value_is_never_absent(start_cluster, connect, tmp_path, lost):
     store = tmp_path / "store"
