@@ -24,5 +24,7 @@ A test on real drives was dropped: with a file in the drive's place, MinIO purge
 **Fix.** [Marks](../latches.md) are that second object, and starts need no fence. A node that cannot read the next record now takes its mark's word that the log ends there.
 A record whose mark is raised is still awaited.
 
+A model-made test of that fix found a gap. A second candidate, which finds the gate closed, still listed the log, and stuck at a half-written record beyond the end. A mark that is down now spares the listing whatever the gate says.
+
 Tests: `HalfWrittenRecord`, and in `tests/e2e/durability/test_failed_drives.py`, `test_a_record_on_too_few_drives_does_not_hold_up_a_failover` and
 `test_an_acknowledged_record_on_too_few_drives_is_explained_and_awaited`.

@@ -58,9 +58,7 @@ Task<Status> Campaign::Claim() {
   const LogPosition end = tailer_.next();
   const auto claim_exists = store_.Exists(ClaimName(cluster_, epoch_.number), Lane::kLog);
   // A listing can add nothing to what a mark has shown.
-  const bool proved =
-      tailer_.last_latches() && (tailer_.tail_is_proved() || tailer_.next_is_unreadable());
-  if (!proved && !PLANTED_BUG("lost_record_taken_for_tail")) {
+  if (!tailer_.next_is_unmarked() && !PLANTED_BUG("lost_record_taken_for_tail")) {
     CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());
   }
   PAUSE_POINT("election.before_claim");

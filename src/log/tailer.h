@@ -92,6 +92,8 @@ class Tailer {
   bool has_gap() const { return reached().Covers(next_) || failure_; }
   // After a poll that found the tail, whether nothing beyond it had been acknowledged.
   bool tail_is_proved() const { return tail_is_proved_; }
+  // Whether the next slot's mark was down when it was last read.
+  bool next_is_unmarked() const { return unmarked_ == next_; }
   // Whether the store will not say what is in the next slot, and only its mark ends the log there.
   bool next_is_unreadable() const { return unreadable_ == next_; }
   // Everything acknowledged before this has been delivered, by the store's evidence alone (F4).

@@ -26,6 +26,23 @@ TEST_P(HalfWrittenRecord, HoldsUpNoFailoverAndNoStart) {
   for (TestNode& node : cluster_.nodes()) EXPECT_EQ(node.Get("k"), "new");
 }
 
+TEST_P(HalfWrittenRecord, BeyondTheEndHoldsUpNoSecondCandidate) {
+  TestNode& second = cluster_.follower(1);
+  const SimStore::Trap upload(store_, Creates("log/", old_), Fate::kHold);
+  WaitUntilCaught(cluster_, upload);
+  const LogPosition end = *ParseRecordName(upload.caught().front());
+  const std::string beyond = RecordName({end.epoch, end.slot + 1});
+  store_.Write(beyond, Bytes("half"));
+  const SimStore::Trap reads(store_, {StoreOp::kGet, beyond}, GetParam());
+  second.Kill();
+  old_.Kill();
+  Pause door("election.before_door", follower_.name());
+  door.WaitUntilReached();
+  follower_.Kill();
+  second.Restart();
+  EXPECT_EQ(cluster_.leader().Get("k"), "old");
+}
+
 TEST_P(HalfWrittenRecord, IsNotConfusedWithOneThatWasAcknowledged) {
   old_.Isolate();
   SimStore::Trap reads(store_, {.op = StoreOp::kGet, .prefix = "log/"}, GetParam());
