@@ -17,4 +17,5 @@ Cost: under a flood of lookups for writes, the newest get goes first after 2.5 s
 
 **What is left.** With more connections than the store can serve in a request's time, no order answers them all within 4 s. The manual now says so.
 
-**Tests.** `test_pipelines_of_a_steady_depth_are_only_slowed` in `tests/e2e/limits/test_crowds.py`.
+**Test.** `S3Line.KeepsItsOrderWhileTheOldestGetCanStillBeInTime`. It replaces a test with 160 real connections, which failed on a machine with five times too much load.
+That one needed a proxy in Python to pass 160 gets a second, which it probably could not.
