@@ -25,7 +25,8 @@ could tell it from the original. But a copy is in another place. Each leader now
 object `cluster`. A node for which both differ does not stand unless that leader handed over, and exits once the log has stood still for a lease.
 One hash would not do: nodes may mount one store at different paths, and objects may be put back where they were.
 
-That costs a store which is moved after a crash or a SIGINT one command, `varve takeover --store-has-moved`. These copies still pass:
+That costs a store which is moved after a crash or a SIGINT one command, `varve takeover --store-has-moved`.
+A test of the fix found that this hit the folder of `varve up`, which now stops its nodes by SIGTERM. These copies still pass:
 
 - One of a cluster that was stopped cleanly. That is how a store is moved, and only what the operator starts later makes it a fork.
 - An image of a whole disk, which keeps the inode.

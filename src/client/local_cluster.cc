@@ -79,7 +79,8 @@ LocalCluster::LocalCluster(LocalClusterOptions options)
 
 LocalCluster::~LocalCluster() {
   std::erase(processes_, nullptr);
-  for (const auto& process : processes_) process->Signal(SIGINT);
+  // The log then ends with a handover, so the store may be moved.
+  for (const auto& process : processes_) process->Signal(SIGTERM);
   const auto exited = [](const auto& process) { return process->Poll().has_value(); };
   for (Duration left = kStopPatience; left > 0s && !std::ranges::all_of(processes_, exited);
        left -= kPollInterval) {

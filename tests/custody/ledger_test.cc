@@ -51,18 +51,19 @@ TEST_F(LedgerTest, ACopyHoldsNobody) {
   EXPECT_EQ(Await(LedgerIn(copy.path())->HasEnded(1)), Ended::kUnknown);
 }
 
-// The last is an entry as 0.3.0 wrote it.
 TEST_F(LedgerTest, AnEntryFromAnotherBootOrDeviceProvesNoDeath) {
   Entered(1);
   std::string line;
   std::string boot;
   std::string device;
   std::getline(std::ifstream(cache_ / "ledger"), line) >> boot >> device;
-  for (const std::string& scope :
-       {"  other " + device + "\n", "  " + boot + " 0\n", std::string()}) {
+  for (const std::string& scope : {"  other " + device + "\n", "  " + boot + " 0\n"}) {
     std::ofstream(cache_ / "ledger") << line << '\n' << scope;
     EXPECT_EQ(Await(LedgerIn(cache_.path())->HasEnded(1)), Ended::kProbably) << scope;
   }
+  // As 0.3.0 wrote it.
+  std::ofstream(cache_ / "ledger") << line << '\n';
+  EXPECT_EQ(Await(LedgerIn(cache_.path())->HasEnded(1)), Ended::kCertainly);
 }
 
 TEST_F(LedgerTest, OneThatWasDeletedIsMadeAgain) {

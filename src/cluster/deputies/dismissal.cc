@@ -55,6 +55,7 @@ Task<> Dismissal::Ask(Panel panel, size_t seat) {
                                                   : DismissHere(node_.shared, panel);
   const Ended ended = co_await request;
   asked_.erase(seat);
+  if (ended == Ended::kProbably && !panel.lapses_after) co_return;
   ended_ = std::max(ended_, ended);
   if (ended == Ended::kCertainly) answered_.Notify();
 }

@@ -285,6 +285,10 @@ TEST_F(Dismissing, ATakeoverDoesNotTryToOutwaitAPanelThatNeverLapses) {
       *UnsealRecord(cluster_.cluster_id(), *ParseRecordName(name), *cluster_.store().Read(name));
   last.panel->lapses_after.reset();
   cluster_.store().Write(name, SealRecord(cluster_.cluster_id(), last));
+  other().BootFromDiskOf(deputy(0));
+  other().Start();
+  cluster_.RunFor(kTimeToOutwait);
+  ExpectNobodyTakesOver();
   EXPECT_EQ(Outcome(RunTakeOver()), "ERR");
   EXPECT_EQ(Outcome(RunTakeOver({.panel_is_dead = true})), "OK");
 }
