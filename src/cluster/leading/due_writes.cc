@@ -19,7 +19,12 @@ void DueWrites::Add(Timestamp after, Instant due) {
 void DueWrites::OnApplied(Timestamp applied, Slot slot) {
   const std::lock_guard lock(mutex_);
   for (; !entries_.empty() && entries_.front().after < applied; entries_.pop_front()) {
-    if (IsOverdue(entries_.front())) late_slot_ = slot;
+    if (!applied_ || entries_.front().due < applied_->due) applied_ = entries_.front();
+    applied_slot_ = slot;
+  }
+  if (applied_ && IsOverdue(*applied_)) {
+    late_slot_ = applied_slot_;
+    applied_.reset();
   }
 }
 
@@ -28,20 +33,20 @@ Instant DueWrites::first_due() const {
   return entries_.empty() ? Instant::max() : std::ranges::min(entries_, {}, &Entry::due).due;
 }
 
-Instant DueWrites::SettledUntil(Instant moment) const {
+Instant DueWrites::SettledUntil(Instant moment, bool knows_time) const {
   const std::lock_guard lock(mutex_);
-  const auto oldest =
-      std::ranges::find_if(entries_, [this](const Entry& entry) { return IsOverdue(entry); });
+  const auto oldest = std::ranges::find_if(
+      entries_, [&](const Entry& entry) { return !knows_time || IsOverdue(entry); });
   return oldest == entries_.end() ? moment : std::min(moment, oldest->judged_at);
 }
 
 Slot DueWrites::late_slot() const {
   const std::lock_guard lock(mutex_);
-  return late_slot_;
+  return applied_ && IsOverdue(*applied_) ? applied_slot_ : late_slot_;
 }
 
-Proof DueWrites::Limit(Proof proof) const {
-  const Instant moment = SettledUntil(proof.moment);
+Proof DueWrites::Limit(Proof proof, bool knows_time) const {
+  const Instant moment = SettledUntil(proof.moment, knows_time);
   if (proof.store_date != Timestamp{}) {
     proof.store_date = proof.store_date - Elapsed(moment, proof.moment);
   }

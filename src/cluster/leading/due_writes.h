@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <mutex>
+#include <optional>
 
 #include "cluster/replica/proofs.h"
 #include "store/store.h"
@@ -20,14 +21,16 @@ class DueWrites {
   // A published View has applied this timestamp, and the record at this slot.
   void OnApplied(Timestamp applied, Slot slot);
 
+  bool empty() const { return first_due() == Instant::max(); }
   // When the first deadline passes. No lease may last longer.
   Instant first_due() const;
-  // When the oldest overdue write was judged, or `moment` if that is sooner.
-  Instant SettledUntil(Instant moment) const;
-  // Every write that was applied when it was overdue is at or below this slot.
+  // When the oldest overdue write was judged, or `moment` if that is sooner. Unless the caller
+  // `knows_time`, a freeze may have made any of them overdue.
+  Instant SettledUntil(Instant moment, bool knows_time = true) const;
+  // Every write that has been applied, and is overdue, is at or below this slot.
   Slot late_slot() const;
   // As much of a proof as may be given. Call once its evidence is in.
-  Proof Limit(Proof proof) const;
+  Proof Limit(Proof proof, bool knows_time = true) const;
 
  private:
   struct Entry {
@@ -45,6 +48,10 @@ class DueWrites {
   mutable std::mutex mutex_;
   std::deque<Entry> entries_;
   Slot late_slot_;
+  // Of the writes applied after that: the first to be due, and the last one's slot. A freeze may be
+  // noticed only once they have been applied.
+  std::optional<Entry> applied_;
+  Slot applied_slot_;
 };
 
 }  // namespace varve

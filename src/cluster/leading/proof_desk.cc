@@ -127,7 +127,9 @@ Task<> ProofDesk::Look() {
   lead_checks.Add();
   const Instant sent_at = sent_at_ = Now();
   ++looks_;
-  const Status open = co_await gate_.Look();
+  // Deputies may have been frozen with this machine, so only the store shows a deadline's passing.
+  const bool needs_date = !shared_.freezes.counted() && !due_writes_.empty();
+  const Status open = co_await (needs_date ? gate_.LookInStore() : gate_.Look());
   --looks_;
   wake_.Notify();
   if (open.Is(ErrorCode::kExists)) deposed_.Set(open.error());

@@ -97,7 +97,8 @@ Task<Status> Prover::ProveBy(Task<Status> (Gate::*look)()) {
   open_at_ = std::max(open_at_, sent_at);
   node_.replica.ServeUntil(sent_at + sequencer_.ServingTime());
   node_.replica.Prove(due_writes_->Limit(
-      {Proof::Source::kLeader, sent_at, node_.replica.applied_slot(), gate_->ProofDate()}));
+      {Proof::Source::kLeader, sent_at, node_.replica.applied_slot(), gate_->ProofDate()},
+      freezes.counted() || look == &Gate::LookInStore));
   co_return kOk;
 }
 

@@ -45,6 +45,18 @@ class LateLanding : public testing::TestWithParam<Kind> {
     for (Pending<std::string>& read : reads) EXPECT_EQ(read.get(), expected);
   }
 
+  void ExpectNoReadAfterAFreeze(Duration left, Fate record, bool wall_stops) {
+    const Commit booking = Booking(left);
+    const SimStore::Trap stall(cluster_.store(), Creates("log/", leader_), record);
+    auto write = leader_.SubmitAsync(booking);
+    cluster_.RunFor(50ms);
+    Freeze();
+    cluster_.RunFor(left + kDeadlineSlack);
+    if (wall_stops) leader_.process().StepWallClock(-left - kDeadlineSlack);
+    leader_.Thaw();
+    ExpectOnEachNode(When::Latest(), "LAGGING");
+  }
+
   TestCluster cluster_{{.nodes = 1,
                         .settings = {.retention = 1h,
                                      .checkpoint_interval = 1h,
@@ -107,14 +119,11 @@ TEST_P(LateLanding, EndsRecentReadsThoughAThawedLeaderRepliesBeforeItKnowsOfItsF
 }
 
 TEST_P(LateLanding, HoldsUpReadsOnALeaderThatWasFrozenPastTheDeadline) {
-  const Commit booking = Booking(5s);
-  const SimStore::Trap stall(cluster_.store(), Creates("log/", leader_), Fate::kFail);
-  auto write = leader_.SubmitAsync(booking);
-  cluster_.RunFor(50ms);
-  Freeze();
-  cluster_.RunFor(5s + kDeadlineSlack);
-  leader_.Thaw();
-  ExpectOnEachNode(When::Latest(), "LAGGING");
+  ExpectNoReadAfterAFreeze(5s, Fate::kFail, /*wall_stops=*/false);
+}
+
+TEST_P(LateLanding, HoldsUpReadsThoughTheWallClockWasFrozenToo) {
+  ExpectNoReadAfterAFreeze(1s, Fate::kHold, /*wall_stops=*/true);
 }
 
 TEST_P(LateLanding, IsRefusedByALeaderThatWasFrozenPastTheDeadline) {
