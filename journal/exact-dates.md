@@ -28,6 +28,12 @@ Both additions are optional fields. A leader of 0.3.0 drops them, and the timeli
 Let the store list whole seconds, as Amazon's does. A lone leader acknowledges a write at 12:00:00.1 and dies. In a second run it is frozen with its clocks for 0.6 s first, and the write is sent at 12:00:00.7.
 The records, their listed dates, every `Date` header and all later readings are the same. The date 12:00:00.4 must show the write in one run and hide it in the other, so it is refused in both.
 
+## A write under way cannot be exact for free
+
+A record lands at 12:00:00.000, and its leader dies 0.1 s later. In one run it heard of the landing after 1 ms, and acknowledged the write. In another the store's reply was slow, and at 0.09 s it served `LATEST`
+without the write. The stores are the same, yet the date 12:00:00.050 must show the write in one run and hide it in the other. So no evidence in the log is enough. Either every date beside a crash is refused,
+or every `LATEST` read waits for all batches that were closed before it. That would add a commit to each such read under load, and end them at the start of any stall, whatever the clock or the deputies say.
+
 ## Options that lost
 
 | Option | Why not |
@@ -54,7 +60,7 @@ About 20 bytes in each batch, up to 512 lines of about 35 bytes in the state, an
 
 ## What is left
 
-- [Three bugs](bugs/dates-that-are-not-exact.md).
+- [Some bugs](bugs/dates-that-are-not-exact.md).
 - While the cluster's clock is slewed, a date can show a write from up to 10 ms after it.
 - A leader's clock that is wrong by less than the others can show makes dates wrong by as much. That is 10 ms and a round trip between nodes, or a heartbeat for a lone node on S3.
   It is 0.25 s for a dead leader's last second if a checkpoint holds it, since those records are gone.

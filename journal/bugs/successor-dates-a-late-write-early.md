@@ -11,4 +11,4 @@ the write. So did one in a pause of all nodes that a `STEPDOWN` followed.
 
 **Fix.** The two moments are kept apart, and a late confirmation is logged with the next batch.
 
-**Tests.** `ExactDates.LeaveOutAWriteThatLandedAsItsLeaderDied` and `LeaveOutAWriteThatWasConfirmedLateBeforeAHandover`.
+**Tests.** `ExactDates.LeaveOutAWriteThatLandedAsItsLeaderDied` and `LeaveOutAWriteThatWasConfirmedLateBeforeAFailover`.

@@ -199,11 +199,10 @@ class ReadChecker {
 // The store's clock is always right. If nodes' may not be, its whole seconds and its delay are all
 // that bound a date.
 void CheckDates(History& history, const Truth& truth) {
-  const bool clocks_right = std::ranges::all_of(
-      history.worst_wall_errors, [](const auto& error) { return error.second == 0s; });
-  const Duration slack = clocks_right ? kClockGrain : 2 * kClockTolerance;
-  for (const auto& [when, ts] : history.dates) {
-    if (!ts && clocks_right && history.troubles.empty()) {
+  const bool no_fault = history.troubles.empty() && history.walls_wrong_until == WorldTime::min();
+  for (const auto& [when, ts, clocks_right] : history.dates) {
+    const Duration slack = clocks_right ? kClockGrain : 2 * kClockTolerance;
+    if (!ts && no_fault) {
       history.Violate("the date at {} ns was refused with no fault", when.count());
     }
     if (ts && *ts > truth.UpperBound(when + slack)) {

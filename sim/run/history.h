@@ -142,6 +142,7 @@ struct ClockSighting {
 struct DateSighting {
   WorldTime when;
   std::optional<Timestamp> ts;
+  bool clocks_right = false;  // Every wall clock, from a little before the date until it was read.
 };
 
 struct History {
@@ -153,7 +154,8 @@ struct History {
   std::list<Trouble> troubles;
   std::vector<StoppedClock> stopped_clocks;
   std::map<std::string, Duration> worst_wall_errors;  // So far, by node.
-  std::map<uint64_t, Candidacy> candidacies;          // By the epoch's nonce.
+  WorldTime walls_wrong_until = WorldTime::min();
+  std::map<uint64_t, Candidacy> candidacies;  // By the epoch's nonce.
   std::map<PanelId, Seating> seatings;
   std::vector<HorizonSighting> horizons;
   std::vector<ClockSighting> clocks;

@@ -76,9 +76,12 @@ Duration Nemesis::AtPausePoint(Process& process) {
 }
 
 void Nemesis::NoteClockErrors() {
+  WorldTime& wrong_until = stage_.history.walls_wrong_until;
+  wrong_until = std::min(wrong_until, stage_.world().now());
   for (Machine& machine : stage_.machines) {
     Duration& worst = stage_.history.worst_wall_errors[machine.name()];
     worst = std::max(worst, std::chrono::abs(machine.options().clock.wall_offset));
+    if (machine.options().clock.wall_offset != 0s) wrong_until = WorldTime::max();
   }
 }
 

@@ -156,15 +156,18 @@ void Stage::InspectTimeline(const View& view) {
   history.gains.emplace(view.applied.ts,
                         Lead{-view.state->timeline.spans.back().steady.most, view.applied.gained});
   history.steps.emplace(view.state->timeline.stepped.ts, world().now());
-  for (const Calendar::Line& line : view.state->calendar.lines) {
-    if (line.held > 0s) history.holds.emplace(line.from - 1us, line.anchor + line.held);
+  for (const auto* lines : {&view.state->calendar.lines, &view.state->calendar.unchecked}) {
+    for (const Calendar::Line& line : *lines) {
+      if (line.held > 0s) history.holds.emplace(line.from - 1us, line.anchor + line.held);
+    }
   }
   if (view.dated_ts > std::exchange(dated_ts_, std::max(dated_ts_, view.dated_ts))) {
     for (Duration ago = 500ms; ago < 1min; ago = ago * 5 / 4) {
       const Duration when = std::chrono::floor<Duration>(world().now()) - ago;
       const Result<Timestamp> ts = view.AtDate(World::kGenesis + when);
       if (ts.ok() && (*ts > view.dated_ts || *ts < view.horizon())) continue;
-      history.dates.push_back({when, ts.ok() ? std::optional(*ts) : std::nullopt});
+      history.dates.push_back({when, ts.ok() ? std::optional(*ts) : std::nullopt,
+                               when - 2 * kClockTolerance > history.walls_wrong_until});
     }
   }
 }

@@ -197,8 +197,11 @@ Timestamp Calendar::InEffectAt(Timestamp ts) const {
   const auto holds = [ts](const Line& line) {
     return line.held > 0s && line.from <= ts && ts < line.anchor + line.held;
   };
-  const auto line = std::ranges::find_if(lines, holds);
-  return line == lines.end() ? ts : line->from - 1us;
+  for (const std::vector<Line>* list : {&lines, &unchecked}) {
+    const auto line = std::ranges::find_if(*list, holds);
+    if (line != list->end()) return line->from - 1us;
+  }
+  return ts;
 }
 
 // An undisputed line stays below the horizon, to show that all earlier dates are too old.

@@ -77,7 +77,7 @@ struct Calendar {
   void Forget(Timestamp horizon);
 
   std::vector<Line> lines;  // Oldest first.
-  // Only in a cut: its batches after `dated_ts`, by the leader's clock alone.
+  // In a cut, or after a late batch: the batches after `dated_ts`, by the leader's clock alone.
   std::vector<Line> unchecked;
 };
 

@@ -87,6 +87,7 @@ ClusterClock::ClusterClock(Store& store, const View& view)
     }
   }
   if (std::ranges::any_of(batches, &UndatedBatch::has_commits)) {
+    readings_.Inherit(batches, {});  // For a cut that comes before the listing.
     listing_.Spawn(Inherit(std::move(batches)));
   }
 }

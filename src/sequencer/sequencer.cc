@@ -339,8 +339,16 @@ void Sequencer::Seal() {
     cut_wanted_ |= reserve_.full();
   }
   MarkCut(*views_.Load());
-  if (std::exchange(state_changed_, false)) open_.state = state_;
-  if (open_.cut) open_.state->calendar.unchecked = clock_.Unchecked();
+  // An age does not wait until a late batch is dated, so it must hear of that one at once.
+  if (!open_.confirmed_late.empty() && late_ts_ <= open_.dated_ts) {
+    late_ts_ = open_.confirmed_late.back().last;
+    state_changed_ = true;
+  }
+  if (std::exchange(state_changed_, false)) {
+    open_.state = state_;
+    if (open_.cut || late_ts_ > open_.dated_ts)
+      open_.state->calendar.unchecked = clock_.Unchecked();
+  }
 
   if (open_.state && PLANTED_BUG("seals_unsound_state")) open_.state->timeline.spans.clear();
   const Timestamp closed_before =

@@ -206,6 +206,7 @@ void WallReadings::SettleInherited(Calendar& calendar) const {
 
 std::vector<Calendar::Line> WallReadings::Unchecked() const {
   Calendar calendar;
+  SettleInherited(calendar);
   for (const BatchDates& batch : unsettled_) calendar.Add(batch);
   return std::move(calendar.lines);
 }

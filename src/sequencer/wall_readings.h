@@ -49,7 +49,7 @@ class WallReadings {
 
   // Adds the batches up to the new `dated_ts`. True if that is a new state.
   bool Settle(Timestamp dated_ts, Calendar& calendar);
-  // Lines through the rest.
+  // Lines through the rest, with earlier leaders' too.
   std::vector<Calendar::Line> Unchecked() const;
 
  private:

@@ -91,7 +91,15 @@ Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant no
   const Timestamp plain = time.ts - request.when.ago;
   const bool dated_nothing = !state.reigns.empty() && view.dated_ts <= state.reigns.back().after_ts;
   if (dated_nothing && (!ts.ok() || *ts < plain - kClockTolerance)) return NotYet();
-  if (ts.ok() && *ts <= view.applied_ts()) return state.calendar.InEffectAt(*ts);
+  if (ts.ok() && *ts <= view.applied_ts()) {
+    // Much is undated, as just after a stall. The next batch says if any of it took effect late.
+    const bool may_be_late =
+        *ts > view.dated_ts && time.ts > view.dated_ts + kDoubtPatience &&
+        std::ranges::none_of(state.calendar.unchecked,
+                             [](const Calendar::Line& line) { return line.held > 0s; });
+    if (may_be_late && now < request.arrived + kLongestUnderWay) return NotYet();
+    return state.calendar.InEffectAt(*ts);
+  }
   if (!ts.Is(ErrorCode::kInvalid)) return ts;
   if (view.dated_ts < state.timeline.stepped.ts && !state.timeline.spans.back().HasDates() &&
       now < request.arrived + kDoubtPatience) {

@@ -119,6 +119,18 @@ TEST_F(ExactDates, SurviveASlowListingAtARestart) {
   EXPECT_THAT(Answers(), Each("exact"));
 }
 
+TEST_F(ExactDates, AreNotGuessedIfASuccessorCheckpointsAndDiesBeforeItHasDatedThem) {
+  TestNode& node = AddNodes(1, {.drift_ppm = 20'000});
+  WriteFor(3s);
+  cluster_.store().conditions().list_delay = 2500ms;
+  node.Restart();
+  while (Outcome(node.Submit(CutNow{})) != "OK") cluster_.RunFor(100ms);
+  cluster_.RunFor(1s);
+  cluster_.store().conditions().list_delay = {};
+  node.Restart();
+  EXPECT_THAT(Answers(), testing::AllOf(Contains("exact"), Each(AnyOf("exact", "ERR"))));
+}
+
 TEST_F(ExactDates, AreTooOldAndNotInDoubtOnceTheHorizonIsAmongWrongClocks) {
   cluster_.store().conditions().dates = StoreDates::kWholeSeconds;
   AddNodes(1);
@@ -136,6 +148,18 @@ TEST_F(ExactDates, LeaveOutAWriteThatLandedLongAfter) {
   for (const Timestamp then : {date, date + 3100ms}) {
     EXPECT_EQ(node.Get("k", When::Date(then)), then == date ? "old" : "new");
     EXPECT_EQ(node.Get("k", When::Ago(TrueDate() - then)), then == date ? "old" : "new");
+  }
+}
+
+TEST_F(ExactDates, LeaveALateWriteOutOfAnAgeBeforeItIsDated) {
+  AddNodes(3);
+  cluster_.Set("checkpoint-interval", 1h);
+  WriteFor(1100ms);
+  const Timestamp date = LandLate(4s, [] {}, Fate::kHold, 0s);
+  for (int i = 0; i < 30; ++i, cluster_.RunFor(50ms)) {
+    EXPECT_THAT(cluster_.nodes()[i % 3].Get("k", When::Ago(TrueDate() - date)),
+                testing::MatchesRegex("old|[0-9]+"))
+        << i;
   }
 }
 
@@ -164,14 +188,21 @@ TEST_F(ExactDates, LeaveOutAWriteThatLandedAsItsLeaderDied) {
   EXPECT_EQ(leader.Get("k", When::Date(date)), "old");
 }
 
-TEST_F(ExactDates, LeaveOutAWriteThatWasConfirmedLateBeforeAHandover) {
+TEST_F(ExactDates, LeaveOutAWriteThatWasConfirmedLateBeforeAFailover) {
   TestNode& leader = AddNodes(3);
-  const Timestamp date = LandLate(2s, [] {}, Fate::kHoldReply, 50ms);
-  cluster_.Promote(cluster_.follower());
-  cluster_.RunFor(5s);
+  cluster_.Set("checkpoint-interval", 1h);
+  WriteFor(1100ms);
+  const auto pause = [&] {
+    leader.Freeze();
+    cluster_.RunFor(2s);
+    leader.Thaw();
+  };
+  const Timestamp date = LandLate(20ms, pause, Fate::kHoldReply, 600ms) + 1s;
+  leader.Restart();
+  cluster_.RunFor(30s);
   EXPECT_EQ(leader.Get("k", When::Date(date)), "old");
   EXPECT_EQ(leader.Get("k", When::Ago(TrueDate() - date)), "old");
-  EXPECT_EQ(leader.Get("k", When::Date(date + 1050ms)), "new");
+  EXPECT_EQ(leader.Get("k", When::Date(date + 1100ms)), "new");
 }
 
 class WrongSuccessor : public ExactDates, public testing::WithParamInterface<int> {};

@@ -32,7 +32,8 @@ def dates_are_right(e: Evidence, v: Verdict) -> None:
             if read.ts is not None:
                 margin = 0 if e.dates.all_right(time) else TOLERANCE
                 misses = read.ts < e.order.acknowledged.before(time - margin)
-                slack = GRAIN if e.dates.sure(read.asked, read.request.received) else TOLERANCE
+                exact = not margin or e.dates.sure(read.asked, read.request.received)
+                slack = GRAIN if exact else TOLERANCE
                 foresees = e.order.birth(read.ts) > time + slack
                 v.expect(not misses and not foresees, time, read, tested=e.dates.in_doubt(time))
             elif read.request.error == "ERR":
