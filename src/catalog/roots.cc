@@ -217,7 +217,7 @@ Task<Result<Root>> Roots::Search() {
     if (ending && present > known_.number) {
       read = Start(scope, LoadRoot(store_, cluster_, present, owner_));
     }
-    CO_ASSIGN_OR_RETURN(const bool exists, co_await store_.Exists(NameOf(number), Lane::kLog));
+    CO_ASSIGN_OR_RETURN(const bool exists, co_await LookFor(number));
     answered_at_ = Now();
     if (exists) {
       // On a slow store the caller may give up, and its next search must not start all over.
@@ -232,6 +232,18 @@ Task<Result<Root>> Roots::Search() {
       co_return known_;
     }
   }
+}
+
+// A root whose upload was cut short fails every request while a drive of MinIO is down. Where
+// anchors stand in for it, that is no worse than a miss (L14).
+Task<Result<bool>> Roots::LookFor(int64_t number) {
+  const Result<bool> exists = co_await store_.Exists(NameOf(number), Lane::kLog);
+  if (exists.ok() || AbsenceIn(store_) == Absence::kProved) co_return exists;
+  const std::optional<Root> anchor = co_await FindAnchor(store_, cluster_, {});
+  if (!anchor || anchor->checkpoint.id < known_.checkpoint.id) co_return exists;
+  Take(*anchor);
+  const Result<bool> again = co_await store_.Exists(NameOf(number), Lane::kLog);
+  co_return again.ok() && *again;
 }
 
 Status Roots::Learn(int64_t number, Result<Root> newest) {

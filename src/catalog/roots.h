@@ -101,6 +101,7 @@ class Roots {
  private:
   Task<Status> LearnOwner();
   Task<Result<Root>> Search();
+  Task<Result<bool>> LookFor(int64_t number);
   Status Learn(int64_t number, Result<Root> newest);
   // Keeps the highest number and the latest checkpoint, of roots and anchors alike.
   void Take(const Root& root);

@@ -64,6 +64,19 @@ TEST_F(HiddenRoots, ThatAreLostAfterTheirDeletesCostNoData) {
   EXPECT_EQ(cluster_.follower().Get("k"), "new");
 }
 
+TEST_F(HiddenRoots, ThatWereHalfWrittenHoldUpNoFailoverAndNoStart) {
+  TestNode& old = cluster_.leader();
+  const SimStore::Trap upload(store_, Creates("roots/", old), Fate::kHold);
+  cluster_.Put("k", "new");
+  auto cut = old.SubmitAsync(CutNow{});
+  WaitUntilCaught(cluster_, upload);
+  const SimStore::Trap reads(store_, {StoreOp::kGet, upload.caught().front()}, Fate::kFail);
+  old.Kill();
+  EXPECT_EQ(cluster_.leader().Get("k"), "new");
+  old.Restart();
+  EXPECT_EQ(old.Get("k"), "new");
+}
+
 TEST_F(HiddenRoots, LeaveNoAnchorsToPileUp) {
   cluster_.Cycle(10);
   cluster_.RunFor(5s);
