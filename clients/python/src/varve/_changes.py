@@ -46,9 +46,11 @@ class TimedChange:
         """If it is `repeatable` and succeeds, an earlier copy may still be on its way."""
         attempts = Attempts(self._patience, repeatable=repeatable, deadlines=self._deadlines)
         try:
-            return change(self._router, words, attempts, extra_seconds)
+            with self._deadlines.holding_interrupts():
+                return change(self._router, words, attempts, extra_seconds)
         except errors.VarveError as error:
-            self._deadlines.outwait()
+            with self._deadlines.holding_interrupts():
+                self._deadlines.outwait()
             invalid = isinstance(error, errors.InvalidRequestError)
             if not invalid or not _NO_DEADLINES.search(str(error)):
                 raise
@@ -59,5 +61,6 @@ class TimedChange:
         """Waits until no copy is on its way. The pin may be shorter than that."""
         interval = seconds / _RENEWALS_PER_LIFETIME
         while left := self._deadlines.seconds_in_doubt():
-            time.sleep(min(left, interval))
+            with self._deadlines.holding_interrupts():
+                time.sleep(min(left, interval))
             self.send("REPIN", pin_id, seconds)

@@ -1,11 +1,12 @@
 """Gives each copy of a write a NOTAFTER, so that one which is held up on its way is harmless."""
 
+import contextlib
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 from ._link import DOUBTFUL, Limit, Link
-from .errors import LateError
+from .errors import LateError, VarveError
 from .values import Word
 
 # A token outlives its write's deadline by more than this.
@@ -46,11 +47,23 @@ class Deadlines:
 
         try:
             return link.exchange(connection, words, limit, choose)
-        except DOUBTFUL:
-            self._in_doubt += [copy for copy in sent if copy.deadline]
-            raise
         except LateError:
             link.clock.expire()
+            raise
+        except BaseException as error:
+            if isinstance(error, DOUBTFUL) or not isinstance(error, VarveError):
+                self._in_doubt += [copy for copy in sent if copy.deadline]
+            raise
+
+    @contextlib.contextmanager
+    def holding_interrupts(self) -> Iterator[None]:
+        """Outwaits before it passes on an exception such as a signal's. A second one ends that."""
+        try:
+            yield
+        except VarveError:
+            raise
+        except BaseException:
+            self.outwait()
             raise
 
     def outwait(self) -> None:

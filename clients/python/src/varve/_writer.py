@@ -22,6 +22,14 @@ _SECONDS_PER_MIB = 40 / 64
 
 def write(router: Router, words: list[Word], token: Data | None, patience: float) -> int:
     """The commit timestamp. Whatever it raises, no copy lands after a later LATEST read."""
+    deadlines = Deadlines()
+    with deadlines.holding_interrupts():
+        return _send_copies(router, words, token, patience, deadlines)
+
+
+def _send_copies(
+    router: Router, words: list[Word], token: Data | None, patience: float, deadlines: Deadlines
+) -> int:
     own_token = token is None
     token = secrets.token_hex(16) if token is None else token
     words = [*words, "TOKEN", token]
@@ -30,7 +38,6 @@ def write(router: Router, words: list[Word], token: Data | None, patience: float
     # The caller's token may be from an earlier call, which then began up to 60 s ago.
     budget = _DELIVERY_SECONDS + (_RESENDING_SECONDS if own_token else 0)
     seconds = min(patience, _LONGEST_PATIENCE_SECONDS, budget - _LAST_COPY_SECONDS)
-    deadlines = Deadlines()
     attempts = Attempts(
         seconds, delivery_seconds=budget, resumed=not own_token, deadlines=deadlines
     )

@@ -77,7 +77,7 @@ class FullError(VarveError):
 
 
 class CorruptError(VarveError):
-    """The store gave damaged bytes."""
+    """The store gave damaged bytes, or has lost an object."""
 
     word = "CORRUPT"
 
