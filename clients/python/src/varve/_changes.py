@@ -60,7 +60,9 @@ class TimedChange:
     def outwait_renewing(self, pin_id: int, seconds: int) -> None:
         """Waits until no copy is on its way. The pin may be shorter than that."""
         interval = seconds / _RENEWALS_PER_LIFETIME
-        while left := self._deadlines.seconds_in_doubt():
+        while self._deadlines.seconds_in_doubt() > interval:
             with self._deadlines.holding_interrupts():
-                time.sleep(min(left, interval))
+                time.sleep(interval)
             self.send("REPIN", pin_id, seconds)
+        with self._deadlines.holding_interrupts():
+            self._deadlines.outwait()
