@@ -1,15 +1,16 @@
-# Three of 7,500 fresh seeds fail
+# Fresh seeds that fail
 
-State: open, and not traced
+State: partly fixed
 
-Cost: none yet
+Cost: none
 
-**Found by** the simulator at 5307493a: 3,500 seeds from 7000000, and 4,000 from 8000000 with `--failing-minio`.
+**Found by** the simulator. A seed replays only on the commit that is named, and all but the first need `--failing-minio`.
 
-| Seed | Failure |
-| --- | --- |
-| 7000807 | A `RECENT` read broke "no write takes effect after its deadline has passed". That may be a wrong answer, or the checker's fault. |
-| 8000853 | [No reachable leader in time](failover-takes-thirty-requests.md) |
-| 8001714 | `LAGGING` with no excuse |
+| Commit | Seed | Failure | State |
+| --- | --- | --- | --- |
+| 5307493a | 7000807 | [`RECENT` missed an overdue write](recent-misses-overdue-write.md) | Fixed |
+| 5307493a | 8001714 | [A needless election](overwritten-claim-deposes-winner.md) | Fixed |
+| 5307493a | 8000853 | [No reachable leader in time](failover-takes-thirty-requests.md). With records of 197 bytes, the handover's own batch took 12 s. | Open |
+| e6fe9c4c | 1805, 2967 | `UNKNOWN` with no excuse, under leaders whose records hold 88 and 64 bytes. A batch with the cluster's state then takes seconds. In the second, that seems to change the timeline each time, so that it never ends. Real records hold 1 MiB. | Open |
 
 **Test.** None but the seeds.
