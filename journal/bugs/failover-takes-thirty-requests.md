@@ -11,6 +11,8 @@ Cost: none yet
 
 **Cause.** A silent leader is first allowed the time of four creates. The campaign's steps then go one after another, and on MinIO each create is two requests.
 
-No fix has been tried.
+**Tried.** With latches, a candidate no longer looks for a claim that its poll has just found absent, which saves one request. The first version of
+[the way past a locked record](stuck-request-holds-up-failover.md) took a slow store's reads for locked ones, which cost a poll each time, and that is mended.
+Overlapping the claim's and the door's readings of the id would save two more, and was not built. The bound is still missed, most often where the simulator's records are so small that the handover takes many.
 
 **Test.** `CostlyElection.OpenBugTakesFarMoreThanADozenRequests`.

@@ -56,7 +56,11 @@ Task<Status> Campaign::Claim() {
   // A campaign that has deposed nobody yet is given up at any sign of life, or any failure.
   stage_ = Stage::kLost;
   const LogPosition end = tailer_.next();
-  const auto claim_exists = store_.Exists(ClaimName(cluster_, epoch_.number), Lane::kLog);
+  // With latches, the tailer has just found no claim and the gate open, and a rival costs no
+  // safety.
+  const auto claim_exists = tailer_.next_is_unmarked() && tailer_.tail_is_proved()
+                                ? Future<Result<bool>>::Ready(false)
+                                : store_.Exists(ClaimName(cluster_, epoch_.number), Lane::kLog);
   // A listing can add nothing to what a mark has shown.
   if (!tailer_.next_is_unmarked() && !PLANTED_BUG("lost_record_taken_for_tail")) {
     CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());

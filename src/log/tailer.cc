@@ -198,12 +198,15 @@ Task<> Tailer::ReadInto(Promise<Result<Record>> read, LogPosition position, bool
   }
 }
 
-// The read must have outlasted one of the mark that began well after it.
+// A read may take two requests. So on a store that is merely slow, it is given longer than that.
 Task<> Tailer::GiveUpIfLocked(Promise<Result<Record>> read, LogPosition position) {
   for (Duration patience = kLockPatience;; patience *= 2) {
     co_await Sleep(patience);
     if (position != next_) co_return;
-    if (co_await IsNextUnmarked()) break;
+    const Instant asked_at = Now();
+    if (!co_await IsNextUnmarked()) continue;
+    co_await Sleep(3 * Elapsed(asked_at, Now()));
+    break;
   }
   locked_ = position;
   locked_until_ = Now() + kLockedPause;
