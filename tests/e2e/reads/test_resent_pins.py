@@ -22,8 +22,6 @@ def test_the_python_client_leaves_no_second_pin_after_a_lost_reply(start_cluster
 
     def lose_the_first_reply(words):
         node.send(frame(*words))
-        if words[0] == b"REPIN":  # The client keeps the pin alive while it outwaits the lost copy.
-            return b"+" + node.read().encode()
         reply = b"*2\r\n:%d\r\n:%d" % tuple(node.read())
         return reply if len(relay.copies) > 1 else None
 
@@ -31,5 +29,5 @@ def test_the_python_client_leaves_no_second_pin_after_a_lost_reply(start_cluster
         relay.script = lose_the_first_reply
         with varve.connect(relay.address) as db:
             pin = db.pin("LATEST", 3600)
-    assert [words[0] for words in relay.copies].count(b"PIN") == 2
+    assert len(relay.copies) == 2
     assert [row[0] for row in node("PINS")] == [pin.id]
