@@ -23,7 +23,7 @@ PYTEST := /usr/bin/python3 -m pytest --dist loadgroup --durations 20
 SANITIZERS := asan tsan
 
 .PHONY: all demo test test-s3 audit audit-directory audit-s3 audit-deputies audit-checker models \
-  planted-bugs sanitize fuzz lint deb wheel install clean
+  steady-pipelines planted-bugs sanitize fuzz lint deb wheel install clean
 .SECONDARY:
 # Only .ci/schedule.mk knows which targets can share the machine.
 ifndef SCHEDULED
@@ -37,7 +37,7 @@ demo: all
 
 test: all ctest-check audit e2e-directory faults-directory models
 
-test-s3: e2e-s3 faults-s3 audit-s3
+test-s3: e2e-s3 faults-s3 steady-pipelines audit-s3
 
 sanitize: $(SANITIZERS:%=sanitize-%)
 
@@ -51,6 +51,9 @@ $(SANITIZERS:%=e2e-%): e2e-%: build-%
 
 faults-directory faults-s3: faults-%: all build-check
 	VARVE_TEST_STORE=$* $(PYTEST) -n $(CLUSTER_JOBS) --maxprocesses 4 tests/faults
+
+steady-pipelines: all packages-test
+	$(PYTEST) -n 1 tests/e2e/limits/try_steady_pipelines.py
 
 # With so small a fan-out, followers relay even in a small cluster.
 AUDIT := tests/audit/run --serve='--fan-out 2'

@@ -7,7 +7,7 @@ include Makefile
 TEST_JOBS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 
 # These judge how long each answer took, so nothing else runs beside them.
-QUIET := audit-directory audit-s3 audit-deputies faults-directory faults-s3
+QUIET := audit-directory audit-s3 audit-deputies faults-directory faults-s3 steady-pipelines
 # These need a core at once when they wake, or run for a fixed time.
 PROMPT := e2e-directory e2e-s3 e2e-asan e2e-tsan ctest-check ctest-asan ctest-tsan planted-bugs fuzz
 # These only compute, so they get the time that the others leave.

@@ -127,6 +127,7 @@ Three more variants remove an assumption, and so mark the design's limits.
 | `CREATES_OUTLAST_LATER_DELETES` | A candidate cannot sync a full MinIO. If it deletes by an unsynced root, a power cut must not keep the deletes and lose the root. |
 | `TWINS_ARE_NOT_REPLACED` | Until its log is closed, an old store is only as safe as 0.2.0 made it. |
 
+The first two were later closed, by [stamps](bugs/two-power-cuts-in-an-election.md) and [anchors](bugs/full-minio-loses-its-root.md).
 `L8_ONE_CLAIM` is also what a network that duplicates a claim can do, on a store that replaces it. And each variant that lacks a
 look for something absent is what a false answer from `Exists` can do.
 

@@ -63,8 +63,11 @@ byte anchored;
                     (MILESTONE(n) <= swept_by || LACKS(L4_MILESTONE_BEFORE_DELETE)))
 #define ABSENT(n) (!shown[n] || DELETED(n))
 
-/* What a search gives. Without L10_NO_GAP it shows the roots of a release that wrote no anchors. */
-#define FOUND (LACKS(L10_NO_GAP) -> CHECKPOINT(root) : MAX(CHECKPOINT(root), anchored))
+/* What a search gives. NO_ANCHORS shows the roots of a release that wrote none. */
+#ifndef NO_ANCHORS
+#define NO_ANCHORS 0
+#endif
+#define FOUND (NO_ANCHORS -> CHECKPOINT(root) : MAX(CHECKPOINT(root), anchored))
 
 #define own_epoch (_pid + 1)
 #define is_own (number > 0 && number == last_written)
@@ -167,7 +170,7 @@ active [LEADERS] proctype Leader() {
 /* A candidate that finds the store full has no create answered, so it cannot sync the root that it
  * deletes by. A power cut may keep the deletes and lose the root, but not the root's anchor. */
 #ifdef POWER_CUTS
-#define MAY_DELETE(n) (kept[n] || !LACKS(L10_NO_GAP))
+#define MAY_DELETE(n) (kept[n] || !NO_ANCHORS)
 #else
 #define MAY_DELETE(n) true
 #endif

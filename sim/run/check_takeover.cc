@@ -68,7 +68,10 @@ Task<Status> LoseThePanel(Stage& stage, Client& client) {
 
   const std::unique_ptr<Store> store = stage.store().SimStore::Connect(stage.outside());
   if (reboots) {
-    co_await Sleep(kTimeToOutwait);
+    const Instant outwaited_at = Now() + kTimeToOutwait;
+    co_await Sleep(30s - kWaitForOperator);
+    if (led()) co_return Error{ErrorCode::kInvalid, "a node leads before the panel has lapsed"};
+    co_await SleepUntil(outwaited_at);
   } else {
     CO_RETURN_IF_ERROR(co_await TakeOver(*store, stage.cluster_id()));
   }

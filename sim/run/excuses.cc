@@ -63,13 +63,14 @@ WorldTime After(WorldTime from, WorldTime length, const Spans& stopped) {
 }
 
 // When the link between two nodes was cut, either way.
-Spans Cuts(const History& history, const std::string& node, const std::string& peer) {
+Spans Cuts(const std::vector<Trouble>& link_cuts, const std::string& node,
+           const std::string& peer) {
   Spans cuts;
-  for (const Trouble& cut : history.troubles) {
+  for (const Trouble& cut : link_cuts) {
     const auto joins = [&](const std::string& a, const std::string& b) {
       return (cut.node.empty() || cut.node == a) && (cut.subject.empty() || cut.subject == b);
     };
-    if (cut.harm == Harm::kLinkCut && (joins(node, peer) || joins(peer, node))) {
+    if (joins(node, peer) || joins(peer, node)) {
       cuts += Between(cut.from, cut.to);
     }
   }
@@ -122,6 +123,8 @@ Excuses::Excuses(const History& history, const Plan& plan)
       passed_over_time_(plan.Range(PassedOverTime).max),
       store_latency_(plan.store.most_latency),
       usual_time_(redial_time_ + 8 * (plan.store.most_latency + plan.network.most_latency)) {
+  std::ranges::copy_if(history.troubles, std::back_inserter(link_cuts_),
+                       [](const Trouble& trouble) { return trouble.harm == Harm::kLinkCut; });
   for (size_t i = 0; i < plan.nodes.size(); ++i) spans_[NodeName(i)];
   for (const Trouble& trouble : history.troubles) {
     if (!trouble.node.empty()) {
@@ -145,7 +148,7 @@ Excuses::Excuses(const History& history, const Plan& plan)
     At(node, kOutrun) &= At(node, kSeekingCheckpoint);
   }
   AddElections(history, plan);
-  AddLinks(history);
+  AddLinks();
   AddPeers(history, plan);
   AddLeaders();
   for (const auto& [node, spans] : spans_) AddRecoveries(node, history, plan);
@@ -234,9 +237,11 @@ void Excuses::AddFills() {
 
 Spans Excuses::Barred(const std::string& node, const History& history) const {
   std::map<std::string, Spans> out_of_reach;
-  for (const auto& [peer, spans] : spans_) {
-    if (peer == node || history.seatings.empty()) continue;
-    out_of_reach[peer] = During(peer, {kDown, kFrozen}) + Cuts(history, node, peer);
+  for (const auto& [panel, seating] : history.seatings) {
+    for (const std::string& peer : seating.members) {
+      if (peer == node || out_of_reach.contains(peer)) continue;
+      out_of_reach[peer] = During(peer, {kDown, kFrozen}) + Cuts(link_cuts_, node, peer);
+    }
   }
   Spans barred;
   for (const auto& [panel, seating] : history.seatings) {
@@ -291,11 +296,11 @@ void Excuses::AddElections(const History& history, const Plan& plan) {
   }
 }
 
-void Excuses::AddLinks(const History& history) {
+void Excuses::AddLinks() {
   for (const auto& [leader, reign] : reigns_) {
     for (const auto& [node, spans] : spans_) {
       if (node == leader) continue;
-      At(node, kCutOff) += Extended(Cuts(history, node, leader) & reign, usual_time_);
+      At(node, kCutOff) += Extended(Cuts(link_cuts_, node, leader) & reign, usual_time_);
     }
   }
 }

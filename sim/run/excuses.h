@@ -42,7 +42,7 @@ class Excuses {
   // When the node reached no member of the last panel, and so was forbidden to take over (D3).
   Spans Barred(const std::string& node, const History& history) const;
   void AddElections(const History& history, const Plan& plan);
-  void AddLinks(const History& history);
+  void AddLinks();
   void AddPeers(const History& history, const Plan& plan);
   void AddLeaders();
   void AddRecoveries(const std::string& node, const History& history, const Plan& plan);
@@ -56,6 +56,7 @@ class Excuses {
   std::map<std::string, std::array<Spans, kExcuses>> spans_;
   // From a node's winning claim until its successor's start.
   std::map<std::string, Spans> reigns_;
+  std::vector<Trouble> link_cuts_;
 };
 
 }  // namespace varve::sim

@@ -196,8 +196,9 @@ Instant Election::KnockSettled(const Tail& tail, const Circumstances& given) con
 Instant Election::ClaimTime(const Tail& tail, const Circumstances& given) const {
   if (tail.campaigns() == 0 && tail.handover && tail.handover->name == name_) return tail.moved_at;
   if (WasOverwritten(tail)) {
-    // The rival may have won the number, and has a round to win yet.
-    const int requests = PLANTED_BUG("runoff_not_awaited") ? 0 : 2 * given.requests_in_a_runoff;
+    // The rival may have won the number, and has a round to win yet, or two if this node entered
+    // one.
+    const int requests = PLANTED_BUG("runoff_not_awaited") ? 0 : 3 * given.requests_in_a_runoff;
     return claim_again_at_ + requests * given.request + given.stagger;
   }
   const Duration deference = given.comes_last ? given.lease_setting / 8 + 12 * given.request : 0s;

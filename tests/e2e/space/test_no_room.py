@@ -88,15 +88,16 @@ def test_backup_store_that_is_full_says_what_to_do(disk, start_cluster):
     assert varve("restore", "--list", "--from", disk / "backups").stdout == kept
 
 
-def test_backup_store_with_room_for_the_changes_takes_them(disk, start_cluster, tmp_path):
+@pytest.mark.parametrize("keep", [1, 2])
+def test_backup_store_with_room_for_the_changes_takes_them(disk, start_cluster, tmp_path, keep):
     node, digests = start_cluster(1).leader(), []
     for changed in [KEYS, *(KEYS[turn::20] for turn in range(12))]:
         change(node, changed)
-        back_up(node, disk / "backups", "--keep=2")
+        back_up(node, disk / "backups", f"--keep={keep}")
         digests.append(node.digest())
     varve("verify", "--store", disk / "backups")
     listed = varve("restore", "--list", "--from", disk / "backups").stdout
-    for ts, digest in zip(re.findall(r"\d{16}", listed), digests[-2:], strict=True):
+    for ts, digest in zip(re.findall(r"\d{16}", listed), digests[-keep:], strict=True):
         varve("restore", "--from", disk / "backups", "--at", ts, "--store", tmp_path / ts)
         assert start_cluster(1, store=tmp_path / ts).leader().digest() == digest
 

@@ -47,7 +47,7 @@ bool StrayFollowerWins(uint64_t seed) {
 }
 
 TEST(CostlyElection, IsNotWonByAFollowerWithNoRouteToItsPeers) {
-  for (uint64_t seed = 1; seed <= 3; ++seed) EXPECT_FALSE(StrayFollowerWins(seed)) << seed;
+  for (uint64_t seed = 1; seed <= 20; ++seed) EXPECT_FALSE(StrayFollowerWins(seed)) << seed;
 }
 
 }  // namespace
