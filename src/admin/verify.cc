@@ -14,6 +14,7 @@
 #include "log/listing.h"
 #include "log/tailer.h"
 #include "migration/old_log.h"
+#include "store/absence.h"
 
 namespace varve {
 namespace {
@@ -242,14 +243,29 @@ class Verifier {
   }
 
   Task<Status> Follow(Tailer& tailer) {
+    std::optional<LogPosition> marked;
     for (bool looked_beyond = false;;) {
       CO_ASSIGN_OR_RETURN(const Tailer::Found found, co_await tailer.Poll());
       CO_RETURN_IF_ERROR(co_await trees_.CheckQueuedValues(false));
       if (found == Tailer::Found::kCollected) co_return Changing();
       if (found == Tailer::Found::kMore) continue;
+      // A record is written before its mark is raised, and this poll began after that.
+      if (marked == tailer.next()) {
+        co_return MissingFrom(
+            store_, RecordName(*marked) + " was written, as its mark shows, but is missing");
+      }
       if (std::exchange(looked_beyond, true)) co_return kOk;
+      if (co_await IsNextMarked(tailer)) marked = tailer.next();
       CO_RETURN_IF_ERROR(co_await tailer.LookBeyond());
     }
+  }
+
+  // A mark that cannot be read shows nothing: a new leader may have collected it.
+  Task<bool> IsNextMarked(const Tailer& tailer) {
+    const std::optional<Latches> latches = tailer.last_latches();
+    if (!latches) co_return false;
+    const Result<bool> marked = co_await IsMarked(store_, cluster_, *latches, tailer.next().slot);
+    co_return marked.ok() && *marked;
   }
 
   // Damage goes in the report, so this fails only if the record starts a format that is too new.

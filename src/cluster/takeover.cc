@@ -34,6 +34,11 @@ class Takeover {
 
   Task<Result<std::optional<Panel>>> Run() {
     CO_ASSIGN_OR_RETURN(const bool has_log, co_await Restart());
+    if (!has_log && (given_.store_is_whole || given_.store_has_moved)) {
+      co_return Error{ErrorCode::kInvalid,
+                      "the log is still that of 0.2.0 or earlier, so nothing was taken over. Start "
+                      "a node, which upgrades it once every drive of the store is there"};
+    }
     if (!has_log) co_return std::nullopt;
     CO_RETURN_IF_ERROR(co_await ReadToEnd());
     end_ = tailer_.next();

@@ -65,6 +65,7 @@ class OwnedStore : public Store {
   bool has_exact_date() const override { return store_.has_exact_date(); }
   Refusal TakeRefusal() override { return store_.TakeRefusal(); }
   Task<Status> CheckServer() override { return store_.CheckServer(); }
+  Task<Status> CheckWhole() override { return store_.CheckWhole(); }
   void PaceBulk(double bytes_per_second) override { store_.PaceBulk(bytes_per_second); }
 
  private:

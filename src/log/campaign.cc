@@ -224,6 +224,13 @@ Task<Result<std::vector<Round>>> Campaign::LoadRounds(Epoch epoch, bool has_latc
 
 Task<Result<bool>> Campaign::ProveEnd(LogPosition end, std::optional<Latches> latches) {
   if (!NeedsLatches(store_)) co_return true;
+  // Release 0.3.0 made no latches, so nothing but a miss shows where its epoch ends.
+  if (!latches && !runoff_ && !trusts_absence_) {
+    CO_RETURN_IF_ERROR(co_await store_.CheckWhole());
+    CO_ASSIGN_OR_RETURN(const bool ends, co_await EndsAt(end));
+    if (!ends) co_return false;
+    CO_RETURN_IF_ERROR(co_await store_.CheckWhole());
+  }
   TaskScope scope;
   std::optional<Future<Status>> entered;
   if (runoff_) entered = Start(scope, runoff_->Enter());

@@ -27,11 +27,17 @@ class Migration {
       log_.emplace(store_, cluster_, first_, root.confirmed);
     }
     for (bool closed = false;;) {
+      const Status was_whole = co_await store_.CheckWhole();
       const Result<OldLog::End> end = co_await log_->ReadToEnd();
       CO_ASSIGN_OR_RETURN(const Root newest, co_await roots_.Newest());
       if (newest.cut_slot >= first_.slot) co_return std::nullopt;
       CO_RETURN_IF_ERROR(end);
       if (*end == OldLog::End::kClosed) break;
+      // Nothing but a miss shows where an open log ends.
+      if (*end == OldLog::End::kOpen) {
+        CO_RETURN_IF_ERROR(was_whole);
+        CO_RETURN_IF_ERROR(co_await store_.CheckWhole());
+      }
       CO_RETURN_IF_ERROR(NoteEnd());
       if (*end == OldLog::End::kFenced && closed) break;
       // Whoever wrote the fence has waited.

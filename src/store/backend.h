@@ -66,6 +66,7 @@ class Backend {
   virtual bool has_exact_date() const { return false; }
   virtual Refusal TakeRefusal() { return Refusal::kNone; }
   virtual void CheckServer(Reply<Done> reply) { reply(kOk); }
+  virtual void CheckWhole(Reply<Done> reply) { reply(kOk); }
   virtual void PaceBulk(double /*bytes_per_second*/) {}
 };
 

@@ -88,6 +88,9 @@ class BackedStore : public Store {
   std::optional<Timestamp> date() const override { return backend_->date(); }
   bool has_exact_date() const override { return backend_->has_exact_date(); }
   Refusal TakeRefusal() override { return backend_->TakeRefusal(); }
+  Task<Status> CheckWhole() override {
+    co_return co_await Send<Done>(std::nullopt, /*hedged=*/false, &Backend::CheckWhole);
+  }
   Task<Status> CheckServer() override {
     co_return co_await Send<Done>(std::nullopt, /*hedged=*/false, &Backend::CheckServer);
   }

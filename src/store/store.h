@@ -147,6 +147,10 @@ class Store {
   // an object which it has shown. No trial can find that out. Call it once the store has answered.
   virtual Task<Status> CheckServer() { co_return kOk; }
 
+  // Fails with kUnavailable while the server reports a drive away, since it may then miss objects.
+  // The report can be two seconds old, so this is only for where no latch can be read.
+  virtual Task<Status> CheckWhole() { co_return kOk; }
+
   // Advice that bulk creates need go no faster than this, in all. At first there is no limit.
   virtual void PaceBulk(double /*bytes_per_second*/) {}
 };

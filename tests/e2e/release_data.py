@@ -1,7 +1,9 @@
 """The stores that releases wrote, in tests/data. make_release_data.py says what each holds."""
 
 import json
+import os
 import shutil
+import subprocess
 
 from make_release_data import fingerprint
 from rig.nodes import ROOT
@@ -34,6 +36,18 @@ class Release:
             if value is not None:
                 rows.append([key, value, version])
         return rows
+
+
+def upload(directory, prefix, settings):
+    command = ["curl", "-fsS", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u"]
+    command.append("{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**settings))
+    for path in filter(os.path.isfile, directory.rglob("*")):
+        command += [
+            "-T",
+            path,
+            f"{settings['AWS_ENDPOINT_URL']}/{prefix}/{path.relative_to(directory)}",
+        ]
+    subprocess.run(command, check=True)
 
 
 def rows_at(node, when):

@@ -118,6 +118,11 @@ Status CheckSets(const nlohmann::json& drives) {
                "acknowledged writes. Use a pool in which every server has drives in every set"};
 }
 
+int64_t CountAway(const nlohmann::json& drives) {
+  return std::ranges::count_if(
+      drives, [](const nlohmann::json& drive) { return FieldOf(drive, "state") != "ok"; });
+}
+
 // Drives that are away can hide every object of a store, and a new one would then replace them.
 Task<Status> CheckStoreIsNotEmpty(S3Channel& channel, int64_t away) {
   constexpr int kMostProbes = 200;
@@ -159,8 +164,7 @@ Task<Status> CheckDrives(S3Channel& channel, ServerKind kind) {
   CO_RETURN_IF_ERROR(CheckSets(drives));
   CO_RETURN_IF_ERROR(CheckPools(storage));
   if (to_write == 0) CO_RETURN_IF_ERROR(co_await CheckParity(channel, storage));
-  const auto away = std::ranges::count_if(
-      drives, [](const nlohmann::json& drive) { return FieldOf(drive, "state") != "ok"; });
+  const int64_t away = CountAway(drives);
   if (away > 0) co_return co_await CheckStoreIsNotEmpty(channel, away);
   // Only now, since the answer would wait 10 s for a server that is away.
   co_return co_await CheckSyncSetting(channel);
@@ -229,6 +233,21 @@ Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind) {
   // The looks have corrected the channel's clock, which MinIO's own API cannot.
   if (MayBeMinio(kind)) CO_RETURN_IF_ERROR(co_await CheckDrives(channel, kind));
   co_return channel.expiry().Check(Now());
+}
+
+Task<Status> CheckNoDriveIsAway(S3Channel& channel, ServerKind kind) {
+  if (!MayBeMinio(kind)) co_return kOk;
+  const S3Answer answer = co_await AskMinio(channel, "admin/v3/storageinfo");
+  // Whether a lasting refusal to list them will do is for CheckServerOf to say.
+  if (kind == ServerKind::kMinio && !answer.ok() && answer.passing()) {
+    co_return Error{ErrorCode::kUnavailable, "MinIO does not say whether all its drives are there"};
+  }
+  const int64_t away = CountAway(FieldOf(JsonOf(answer), "Disks"));
+  if (away == 0) co_return kOk;
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "{} of MinIO's drives are away, which can hide what an earlier release "
+                      "wrote last. Bring them back, or replace them",
+                      away);
 }
 
 }  // namespace varve

@@ -9,7 +9,7 @@ from backup.test_backup_races import folder, proxy  # noqa: F401
 from backups import back_up
 from harness import varve, wait_until
 from minio_server import BUCKET
-from release_data import Release
+from release_data import Release, upload
 
 # What ext4 answers once an error has made it read-only.
 NO_SYNCS = """
@@ -42,18 +42,6 @@ def test_verify_reports_that_a_restored_store_has_lost_its_origin(backups, tmp_p
     (restored / "origin").unlink()
     done = varve("verify", "--store", restored, check=False)
     assert (done.returncode, "origin is missing" in done.stdout + done.stderr) == (1, True), done
-
-
-def upload(directory, prefix, settings):
-    command = ["curl", "-fsS", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u"]
-    command.append("{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**settings))
-    for path in filter(os.path.isfile, directory.rglob("*")):
-        command += [
-            "-T",
-            path,
-            f"{settings['AWS_ENDPOINT_URL']}/{prefix}/{path.relative_to(directory)}",
-        ]
-    subprocess.run(command, check=True)
 
 
 def test_verify_passes_an_upgrade_that_was_killed_after_an_anchor(

@@ -3,7 +3,9 @@ that it has kept."""
 
 import contextlib
 import itertools
+import os
 import re
+import shutil
 import subprocess
 import threading
 import time
@@ -13,6 +15,7 @@ import pytest
 import redis
 from harness import varve, wait_until
 from minio_server import BUCKET, running_minio
+from release_data import Release, rows_at, upload
 from rig.processes import wait_for
 from small_disk import mounted_tmpfs
 
@@ -101,6 +104,51 @@ def test_a_new_leader_waits_for_records_that_are_out_of_sight(pool, start_cluste
         newcomer = cluster.add_node(wait=False)
         wait_until(lambda: re.search("waiting for|cannot follow|leads epoch", newcomer.log()))
     assert wait_until(lambda: newcomer.call("MGET", *keys)) == [b"kept"] * len(keys)
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
+def test_an_upgrade_waits_for_records_that_are_out_of_sight(pool, start_cluster, tmp_path, version):
+    drives = pool(5, parity=2)  # With three, a listing would show them.
+    whole = Release(version, tmp_path) / "cut-short"
+    early, late = shutil.copytree(whole, tmp_path / "early"), tmp_path / "late"
+    last_slots = sorted({path.name[:16] for path in early.glob("log/*/*")})[-3:]
+    for slot in last_slots:
+        for path in list(early.glob(f"log/*/{slot}*")):
+            os.renames(path, late / path.relative_to(early))
+    upload(early, f"{BUCKET}/old", os.environ)
+    with drives.away(0, 1):
+        upload(late, f"{BUCKET}/old", os.environ)
+        time.sleep(NOTICE_SECONDS)
+    with drives.away(2, 3):
+        node = start_cluster(0, store=f"s3://{BUCKET}/old").add_node(wait=False)
+        wait_until(lambda: re.search("drives are away|leads epoch", node.log()))
+        assert "leads epoch" not in node.log()
+    expected = rows_at(start_cluster(1, store=whole).leader(), "LATEST")
+    assert wait_until(lambda: rows_at(node, "LATEST")) == expected
+
+
+def test_verify_reports_an_end_of_the_log_that_is_out_of_sight(pool, start_cluster):
+    drives = pool(3, parity=1)
+    node = start_cluster(1, store=STORE).leader()
+    node.call("CHECKPOINT")
+    for i in range(5):
+        node.call("PUT", f"key{i}", "kept")
+    node.kill()
+    time.sleep(NOTICE_SECONDS)  # Its last request may still land.
+    varve("verify", "--store", STORE)
+    folders = [drives.machine / f"disk{i}" / BUCKET / "db" for i in range(3)]
+    slots = sorted(path.name for path in folders[0].glob("log/*/*"))
+    for folder, slot in itertools.product(folders, slots[-2:]):
+        for path in folder.glob(f"log/*/{slot}"):
+            shutil.rmtree(path)
+    result = varve("verify", "--store", STORE, check=False)
+    assert (result.returncode, "as its mark shows" in result.stderr) == (1, True), result.stderr
+
+
+def test_takeover_does_not_claim_to_end_a_log_that_is_not_upgraded(tmp_path):
+    store = Release("0.2.0", tmp_path) / "store"
+    result = varve("takeover", "--store", store, "--store-is-whole", check=False)
+    assert (result.returncode, "nothing was taken over" in result.stderr) == (2, True)
 
 
 def test_a_replaced_leader_does_not_lead_beside_its_successor(pool, start_cluster):
