@@ -138,3 +138,6 @@ describes it as it is now.
 - [Reading the code against the rules](design-review.md)
 - [Tests that changed with sealed epochs and the timeline](changed-tests.md)
 - [Scheduling CI](ci.md)
+- [Where the manual contradicted itself](contradictions.md)
+- [A review of the limits and excuses that followed failing runs](review-of-excuses.md)
+- [A review of four proofs that no server can fix a bug](review-of-four-proofs.md)

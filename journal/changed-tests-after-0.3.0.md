@@ -28,4 +28,36 @@ A model that wrote none of them read the changes from `dc27ab18` to `f1893562`.
 
 The first three rows were then mended as advised: one seed in eight begins without latches, the store's fault is as it was, and only MinIO gets the longer time.
 
-Nobody has reviewed two later changes. `test_garbage_that_cannot_be_deleted_fails_no_backup` holds a blob in place, and no longer [a manifest](bugs/undeleted-manifest-restores-old-backup.md). `test_every_form_of_when_reads_its_moment` gave a write's timestamp as a date, and now takes the date from the true time.
+## Later changes
+
+A model that wrote none of them read the changes from `a907fd1e` to `54f4a5e4`. Where a row says that an old test passes, it was run once, on a lightly loaded machine.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `roots.pml` has anchors | **Looser** | Each checkpoint is anchored before its root is sent, and no anchor is ever hidden or deleted. So the one search that holds under a power cut does so whatever becomes of the roots. Old roots have no anchors, and a real search carries on if it cannot list them. Keep a search without anchors, which holds. |
+| `S3Line.KeepsItsOrder…` replaces `test_pipelines_of_a_steady_depth_are_only_slowed` | **Looser** | The old test failed on an overloaded machine, but nobody showed that it was wrong, and it passes. The new one has no node, no deadline and no pipeline, and checks no order if it is 0.5 s late. Keep both, and run the old one with the fault tests. |
+| `CostlyElection.IsNotWon…` tries 3 seeds, not 20 | **Looser** | Three would show the old bug, but not a rare remnant of it. Try all 20. |
+| The test of a resent pin allows any `REPIN`s | **Looser** | It had caught a needless renewal, which was then fixed. The old test passes, so restore it. |
+| `test_backup_store_with_room…` keeps 2 backups, not 1 | **Another workload** | It now restores both, but the bug was found with `--keep 1`, which passes. Run both. |
+| `CheckTakeover` reboots the panel in half of its runs | Wider, with a gap | It claims that nobody leads until the panel is outwaited, yet looks only after 8 s of the 30. Look at 30 s too. |
+| A renamed node is followed with the default patience, not 2 s | Slightly looser | The old limit passes, but no promise names it, and the bug was a lockout for good. |
+| With deputies, `outlive_roots` awaits a leader before its third fault | The old scene was wrong | It could take the whole panel away and then demand a leader, which D3 forbids. Three nodes still miss the same roots. Runs without deputies are unchanged. |
+| With deputies, `start_cold` begins with the last leader | The old scene was wrong | A node with no seat must not lead alone. It never tries a lone deputy, which may. |
+| With deputies, three checks of a stopped store count from 30 s | As strict | That is the promise, and the stop is 29 s longer. Reads meanwhile must be fresh. Only other tests demand that they are served. CI now has this run. |
+| `Excuses::Barred` and `IsBarred` replace faults that spared the panel | Stricter | They follow D3, from the faults and the records sent, and excuse nothing without a panel. One fit node that reaches a member ends the excuse. While the panel changes, either panel can bar a node. |
+| Dates in the audit and simulator | Stricter | With right clocks, the audit allows 10 ms beside a cold start too. A wrong clock excuses only dates near it, not the whole run. |
+| The simulator takes holds from unchecked lines | Slightly looser, with the fix | More ages may leave out a late write, but only one that no client had seen. |
+| `WrongSuccessor`, `OpenBugAreRefusedOnce…` | Stricter | They try more dates, and forbid any wrong answer. |
+| `log.pml` has stamps, and three cuts | Stricter | Like the simulator, it assumes that a record which lands again after a cut has another date. |
+| `D4_NOT_BY_IMAGE` | As strict | Only the name changed. `model/searches` still lists it among the known limits. |
+| Simulated MinIO syncs later; the audit's has its default idle timeout; two tests warm no cache | Stricter | Each removes a kindness. |
+| `BallotTest.CountsRefusals…`, a refused key, a full backup store | The old tests were wrong | Each relied on a bug. The new ones demand the fixed behaviour exactly. |
+| A record on too few drives is now an acknowledged one | As strict | Only such a record must be awaited. The old fault must now be outlasted. |
+| `LastCrumbs` replaces a count of objects | As strict | It holds the election itself, with no other room. |
+| `test_upgrade_guards.py` has default timeouts | As strict | The short ones kept expected failures quick. The refusal must now name the old node. |
+| The fixtures of `test_verify.py`, the busy node, S3's mocks and `varve-next`; an export's 3 more bytes | As strict | They follow the fixes, and every check remains. |
+| Other expected failures became ordinary tests; ledgers, expired certificates, `import` | As strict or stricter | None lost an assertion, and the two inputs that `import` now catches are still tested. |
+| `test_garbage_that_cannot_be_deleted_fails_no_backup` holds a blob | As strict, for a narrower promise | Its assertions are the same. A manifest that stays now fails the backup, which its own test demands. That one restores nothing afterwards. |
+| `test_every_form_of_when_reads_its_moment` takes the true time | Slightly looser | It checks the promise exactly, but allows 10 ms where it allowed the gap between two writes. It would seldom notice a client that dropped a date's microseconds. |
+
+Another model judged the last two rows. The first six were then mended as advised. The test of steady pipelines is unchanged, but runs beside the fault runs, before CI loads the machine. Nobody measured why it failed under load.

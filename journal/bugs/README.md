@@ -5,66 +5,56 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
-| [Backups can keep getting `FULL` in a store that is under half full](backup-needs-more-room.md) | open | none yet |
-| [A node replaced a good certificate with one that peers refuse](bad-renewal-replaces-good-certificate.md) | partly fixed | none |
-| [A crowd of `CLIENT LIST`s takes memory that nothing counts](client-list-crowd.md) | open | none yet |
+| [Backups kept getting `FULL` in a store that was under half full](backup-needs-more-room.md) | partly fixed. [A step still runs without the reserve.](backup-step-runs-without-reserve.md) | a backup store holds 64 KiB of filler, and up to four times its manifest |
+| [A backup in little room runs without its reserve](backup-step-runs-without-reserve.md) | open. Half of it came with [a fix](backup-needs-more-room.md), which stays because the old bug was far more common. | none yet |
+| [A node replaced a good certificate with one that peers refuse](bad-renewal-replaces-good-certificate.md) | partly fixed | a new authority takes three steps, or a restart |
+| [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [Some dates are still inexact or refused](dates-that-are-not-exact.md) | open | none yet |
-| [Deleted values can stay in a quiet store for good](deleted-data-never-freed.md) | open | none yet |
-| [Scans of small documents fail where they should be slowed](document-scans-fail-together.md) | open | none yet |
-| [An export that is cut between two rows looks whole](export-cut-between-rows.md) | open | none |
 | [A failover takes far more than a dozen requests](failover-takes-thirty-requests.md) | open | none yet |
-| [On a MinIO with no inodes left, failovers stop sooner than in 0.3.0](full-inodes-end-failovers-sooner.md) | open | none yet |
-| [`import` stores another header, or free text, among keys that are words](import-stores-words-as-keys.md) | open | none |
-| [A library that reconnects inside `MULTI` applies the rest as single writes](ioredis-loses-multi.md) | open | none yet |
-| [The last read of a fixed batch is refused in an overload](last-read-of-a-batch-refused.md) | open | none yet |
-| [Deputies over 5 ms away make steady reads stop the log](late-deputy-floods-looks.md) | open | none yet |
-| [A held copy of a `repin` can undo a later one](late-repin-shortens-a-pin.md) | open | none yet |
-| [A reset of a deputy's link ends fresh reads in a stall](link-reset-ends-reads-in-stall.md) | open | none yet |
-| [A running client is locked out once all its nodes advertise other names](login-locks-client-out.md) | open. It came with the fix of [a worse bug](status-page-gives-password-away.md). | none |
+| [A small store can be full again just after it has room](full-again-just-after-room.md) | open | none yet |
+| [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
+| [Valkey GLIDE cannot be given several nodes' addresses](glide-refuses-several-addresses.md) | open | none |
 | [A directory that loses its last records is served in silence](lost-tail-with-no-note.md) | open | none yet |
 | [MinIO destroys what it wrote without one drive, if another is replaced before it has healed](minio-purges-unhealed-objects.md) | open | none yet |
-| [Backups cannot be read on a disk that an error has made read-only](no-restore-from-failed-disk.md) | open | none yet |
-| [Followers dismiss a sound panel in a store with no room](no-room-dismisses-deputies.md) | open | none yet |
-| [An overloaded store costs scans that need only memory](overload-refuses-scans-of-memory.md) | open | none yet |
-| [`import` misreads some printed tables](printed-tables-still-misread.md) | partly fixed | none |
-| [A nearly full store keeps its reserve from a purge](purge-never-gets-the-reserve.md) | open | none yet |
-| [A store that a quick load filled stays full](quick-load-leaves-store-full.md) | open | none yet |
-| [A write that timed out within 0.5 s replaced a newer one](quick-timeout-write-lands-on-newer.md) | partly fixed. Left are a timeout under 0.1 s, a write that is queued for an overloaded leader, a proxy that takes the replies, and a transaction that was reading when its absent key was deleted | after a late half-close, writes wait for a round trip. Those that were uploading or looking up a key, or behind one that was, get `LAGGING`, as in 0.2.0. |
-| [Reads make a slow store seem too slow for the lease](reads-make-store-seem-slow.md) | open | none yet |
+| [A proxy that repeats an old write, while MinIO hides the log's end, loses a write](repeated-write-lowers-a-mark.md) | open. No fix can exist. | none |
 | [Eight elections in a row that are cut short leave no leader on MinIO](rounds-run-out.md) | open. It came with the fix of [a worse bug](false-miss-loses-writes.md). | none |
-| [Refused writes end fresh reads in a stall, despite deputies](stall-under-writes-stops-reads.md) | open | none yet |
-| [A node that starts while a link inside MinIO is cut stays down](start-during-cut-link-exits-2.md) | open | none yet |
-| [Pipelines of a steady depth time out in a mild overload](steady-pipelines-time-out.md) | open | none yet |
-| [Tests that failed beside a starved MinIO](tests-that-need-a-quick-minio.md) | two tests are mended, and two failures are not traced | none |
-| [Three of 7,500 fresh seeds fail](three-fresh-seeds.md) | open, and not traced | none yet |
-| [An unfinished first backup by the next release shuts this one out](unfinished-next-backup-locks-store.md) | open | none yet |
-| [One follower with no route to its peers deposes a sound leader](unroutable-follower-deposes-leader.md) | open | none yet |
-| [`UPGRADE` forgets an old node when the lead moves](upgrade-forgets-old-node.md) | open | none yet |
+| [Smaller refusals and needless failovers](smaller-refusals.md) | open | none yet |
+| [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
+| [Tests that failed beside a starved MinIO](tests-that-need-a-quick-minio.md) | two tests are mended, one failure is traced, and one is not | none |
+| [Fresh seeds that fail](three-fresh-seeds.md) | partly fixed | none |
 | [An upgrade from 0.2.0 loses the last records if MinIO misses them meanwhile](upgrade-misses-the-end-of-an-old-log.md) | open | none |
-| [`verify` passes a restored store that has lost `origin`](verify-passes-lost-origin.md) | open | none yet |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
-| [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | partly fixed | none |
-| [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [A follower that drops a push loses its verdict, if the leader collects the log at once](dropped-push-loses-a-verdict.md) | open, only with the simulator's tunings | none |
 | [Many failovers in a full store use up its reserve](failovers-use-up-the-reserve.md) | open | none yet |
-| [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | open | none |
-| [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
-| [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | open | none |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
-| [Behind a balancer, a client waited for minutes on a hung node](ping-answered-by-another-node.md) | partly fixed | a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
-| [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
+| [Large values that no write waited for stayed in memory](abandoned-values-stay-in-memory.md) | fixed | while all uploads are busy, the queue is looked through every 50 ms |
 | [A MinIO with two drives was told to give up its parity](advice-for-two-drives.md) | fixed | none |
 | [A simulated age seemed to be ahead of the cluster's clock](age-seems-ahead-of-the-clock.md) | fixed, in the checker | none |
+| [For a second after a stall, an age showed a write that had only just landed](age-shows-a-late-write-at-first.md) | fixed, for a stall of over about 1.5 s, if the next batch lands within 0.5 s | the state is logged once more after a stall. A short age waits up to 0.5 s while over 2.5 s of the log are undated. |
 | [A backup that outlived its store destroyed the next one's](backup-outlives-its-store.md) | fixed | One more get for each object that a backup or a restore writes. |
 | [A backup met a damaged value, and still succeeded](backup-passes-known-damage.md) | fixed | backups to a damaged store fail until the object is put back, or a new store is used |
 | [A backup store refused the cluster that made its newest backup](backup-refuses-its-own-cluster.md) | fixed | none |
 | [After an upgrade from 0.1.0, `backup` spun for a whole retention](backup-spins-after-upgrade.md) | fixed | none |
+| [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | fixed | one more request for each blob, while even the quickest takes over 0.6 s |
+| [A bucket's expiry rule went unnoticed](bucket-expires-live-objects.md) | fixed, as far as a client of the bucket can. It cannot keep a new rule from deleting objects that are already old enough | two short listings and two `HEAD`s in each trial, which a leader runs every 30 s. |
+| [A crowd of `CLIENT LIST`s takes memory that nothing counts](client-list-crowd.md) | fixed | a list of over 128 connections waits its turn for memory as a large read does, and gets `OVERLOADED` after 40 s |
+| [The tools and the Python client failed behind a working balancer](clients-behind-a-balancer.md) | fixed | a tool that is given one silent address gives up after 12 s, not 6 |
+| [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it |
+| [A crowd of large pages waited many seconds for memory](crowd-of-pages-waits-for-memory.md) | fixed for pages | a page that has waited 2 s has at most 256 rows |
 | [Beside a crash, a date lacked acknowledged writes or was refused](date-refused-beside-a-crash.md) | fixed, but for [stores that list whole seconds](dates-that-are-not-exact.md) | about 20 bytes in each batch, and a list in the state |
 | [A date or an age showed a write that landed long after it](date-shows-write-that-landed-later.md) | fixed, but for [writes that land within 0.5 s](dates-that-are-not-exact.md) | a line of the calendar for each late batch |
+| [Deleted values can stay in a quiet store for good](deleted-data-never-freed.md) | fixed | a step of compaction looks up each sample that it newly draws, in the runs above it |
+| [Followers of a dismissed leader understated their lag](dismissed-leader-understates-lag.md) | fixed | with deputies, a follower's lag reads up to 50 ms higher |
+| [Scans of small documents fail where they should be slowed](document-scans-fail-together.md) | fixed | on a busy store a page of large values is shorter, its scan drops what it had read ahead, and the gets under way at its end are wasted |
+| [A new leader's first cut forgot the batches that it had yet to date](early-cut-forgets-undated-batches.md) | fixed | if that leader dies too, their dates may be refused |
+| [Each failover left an empty folder in a directory store](empty-log-folders.md) | fixed | each collection of the log reads one folder more |
+| [Stale reads when every clock that a read relies on has stopped](every-clock-stopped.md) | fixed for default settings. For the rest, no fix can exist. | a node that reads its hypervisor's clock makes the round trip for fresh reads, unless it has `--trust-host-clock` |
+| [All nodes exited together when their S3 key expired](expired-key-stops-every-node.md) | fixed | a service that takes its key from another file than `/etc/varve/environment` must name it in `VARVE_ENVIRONMENT_FILE`, or restart the node itself |
+| [An export that was cut between two rows looked whole](export-cut-between-rows.md) | fixed, but for one that is cut before its first row, which no reader can tell | to import the start of an export, as from `head`, takes `--partial` |
 | [`export` and `scan` failed on a non-blocking pipe](export-to-nonblocking-pipe.md) | fixed | none |
 | [One failed delete failed a backup that had counted, and every later one](failed-delete-fails-a-backup.md) | fixed, but for an old manifest that cannot be deleted | none |
 | [A failed sync, a crash and a power cut left a gap in the log](failed-sync-then-crash.md) | fixed | with no journal, two `fchmod`s for each record, and a copy of one that a reader finds unsynced, which needs room |
@@ -72,8 +62,14 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [One false "not found" stopped nodes, or was reported as a rollback or as damage](false-miss-stops-nodes.md) | fixed | on S3 servers other than Amazon's, a store that truly lost an object gives `UNAVAILABLE` and a warning, not `CORRUPT` and an exit |
 | [A fast monotonic clock got all earlier dates refused](fast-monotonic-clock-erases-dates.md) | fixed | clocks that are all slewed back by under 5% no longer put earlier dates in doubt |
 | [A thawed leader committed a write whose call had ended](frozen-leader-outlives-deadline.md) | fixed for a loss that the store's clock shows, and deadlines of up to a minute | unless the leader's clock counts freezes, a write with `NOTAFTER` waits for one more request to the store, and so do the writes behind it. Clients report an unknown |
+| [With deputies, a thawed leader showed a write absent after its deadline](frozen-panel-outlives-a-deadline.md) | fixed | while a write with `NOTAFTER` is on its way to the store, fresh reads wait for the store despite deputies, unless the leader's clock counts freezes. In a stall they then end at once, not at the deadline. |
+| [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | fixed | a backup that runs out of room copies its changes twice, and writes a root for each step. The first gigabyte of a backup or a restore has about five times as many tables. |
+| [On a MinIO with no inodes left, failovers stop sooner than in 0.3.0](full-inodes-end-failovers-sooner.md) | fixed | on MinIO a leader has 184 crumbs for its log, not 244 |
 | [Writes got FULL for 8 s after the store had room again](full-long-after-room-is-back.md) | fixed | none |
+| [A power cut of a full MinIO could keep deletes and lose their root](full-minio-loses-its-root.md) | fixed, for roots that this release writes | none beyond that of anchors |
 | [The guesses about late writes refused good ones](good-writes-taken-for-abandoned.md) | fixed, except for a close after 0.5 s without a reply, or behind a `DIGEST` | a stock client that times out within 0.5 s, on a node that meets no fault, had its waiting writes applied, until [a later fix](quick-timeout-write-lands-on-newer.md) |
+| [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | fixed, in epochs with latches | a failed read at the end of the log is followed by a search for later epochs |
+| [With a drive of MinIO down, a half-written root left no leader](half-written-root.md) | fixed for roots. A half-written claim or start should do the same, and has not been tried. | on MinIO, a failed look for a root is followed by three more requests |
 | [With deputies, `status` said healthy while the store was down](healthy-while-no-write-commits.md) | fixed | none |
 | [On a MinIO 0.95 s away, a write to an idle cluster got UNKNOWN](heartbeats-bunch-on-a-slow-store.md) | fixed before its release | none |
 | [A write that was held after a pause could take over 4 s](held-write-outlasts-four-seconds.md) | fixed | such a write has up to 0.75 s less to get its verdict |
@@ -81,20 +77,41 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [With MinIO's drives away in turn, `restore` gave an older backup as the latest](hidden-root-restores-an-older-backup.md) | fixed | one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it |
 | [`init`, `restore` and `backup` replaced a store that absent drives hid](hidden-store-taken-for-empty.md) | fixed, but open where a proxy or virtual addressing hides both MinIO's quorums and its drives | no store is made in MinIO while one of its drives is away |
 | [A value of 2 GB was refused only once it had arrived](huge-value-refused-late.md) | fixed | none |
+| [A node on an image of a live member's disk allowed stale reads](image-of-a-live-disk.md) | fixed | with deputies, if the machines of the whole panel reboot with no clean stop, the next leader waits 32 s |
+| [`import` stores another header, or free text, among keys that are words](import-stores-words-as-keys.md) | fixed where the line differs from the keys. Elsewhere no reader can tell. | none |
 | [A row of a failed import landed on a newer value](import-writes-after-it-has-exited.md) | fixed | a failed import exits up to about 9 s later, and more on a narrow link |
+| [A write whose Python call was interrupted could land after the call](interrupted-write-lands-later.md) | fixed | Ctrl-C during a write takes until its deadline and 3 s more, which is 9 s by default. A second one ends the wait. |
+| [A library that reconnects inside `MULTI` applies the rest as single writes](ioredis-loses-multi.md) | fixed under the name `require-multi`. No server can fix it without one. | none |
 | [`import` found the key column in any case only in ASCII](key-column-case-beyond-ascii.md) | fixed | none |
+| [An export that was killed inside a write passed for a whole one](killed-export-looks-whole.md) | fixed | JSON Lines go to a pipe or to standard output in writes of 4 KiB, not 1 MiB |
+| [The last read of a fixed batch is refused in an overload](last-read-of-a-batch-refused.md) | fixed | the first lone read after a batch is not refused either |
+| [Deputies over 5 ms away make steady reads stop the log](late-deputy-floods-looks.md) | fixed | none |
 | [Settling a write gave `LATE`, though it had committed](late-for-a-write-that-committed.md) | fixed | a token with a deadline takes room in the store for 410 s in place of 210 |
+| [A held copy of a `repin` or a `config_set` undid a later one](late-repin-shortens-a-pin.md) | fixed | after a copy with no verdict, these calls take up to 3 s more than `timeout`. Like writes, they can be refused for a minute after a freeze of the leader's machine. |
 | [A backup's late root made the next backup store CORRUPT](late-root-spoils-the-next-backup-store.md) | fixed | none. Release 0.3.0 still refuses a store whose highest root is a stray, until later backups have passed that number |
+| [A reset of a deputy's link ends fresh reads in a stall](link-reset-ends-reads-in-stall.md) | fixed | none |
+| [A running client is locked out once all its nodes advertise other names](login-locks-client-out.md) | fixed for the Python client. It came with the fix of [a worse bug](status-page-gives-password-away.md). | none |
 | [A leader that was frozen with its clock acknowledged writes after the store had lost its successor's claim](lost-claim-frozen-leader.md) | fixed | each look is two requests, side by side |
+| [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [A record was acknowledged though MinIO's disk had failed its sync](minio-failed-sync-acknowledged.md) | fixed | on S3 servers other than Amazon's, a second write after each root, beside the reading of the id |
+| [The S3 client did not match Amazon's ways](mismatches-with-amazon.md) | fixed, on mocks. None of it has been run against Amazon. | on Amazon, a collection takes 1 s more for each 1,000 objects |
+| [A store was made on a bare mount point that the system knew of](mount-points-that-were-overlooked.md) | fixed, for mount units in `/etc/systemd/system` and for a link that both `/etc/fstab` and the command use | a unit for a volume that is gone must be removed before a store is made there |
+| [A deputy that was enlisted again began its 30 s anew](new-link-renews-a-panel.md) | fixed | none |
 | [A new store was made under a known mount point with nothing mounted](new-store-under-noted-mount-point.md) | fixed | none |
+| [Backups cannot be read on a disk that an error has made read-only](no-restore-from-failed-disk.md) | fixed | none |
+| [Followers dismiss a sound panel in a store with no room](no-room-dismisses-deputies.md) | fixed | after such a dismissal, fresh reads wait for the store |
 | [One prompt answer kept a slow deputy on the panel](one-prompt-answer-keeps-a-slow-deputy.md) | fixed | none |
 | [A balancer's default health check got 405](options-probe-refused.md) | fixed | none |
 | [An outage used up the retention and expired pins](outage-uses-up-retention.md) | fixed | history and pins are kept longer by the length of each outage and failover |
+| [An overloaded store costs scans that need only memory](overload-refuses-scans-of-memory.md) | fixed | none |
 | [The loser of two backups left all that it wrote](overtaken-backup-fills-store.md) | fixed | each sweep of a backup lists every table and blob |
+| [A candidate whose claim was replaced deposed the rival that had won](overwritten-claim-deposes-winner.md) | fixed | if neither has won, the next claim waits 18 requests longer on MinIO |
+| [Behind a balancer, a client waited for minutes on a hung node](ping-answered-by-another-node.md) | fixed for reads | a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node. Behind a balancer, a slow read may run on two nodes. |
 | [`import` dropped rows and quotes from printed tables](printed-tables-misread.md) | fixed | cells in such a table are no longer unquoted |
+| [`import` misread some printed tables](printed-tables-still-misread.md) | fixed | none |
 | [A create in one erasure set was taken to have synced another](probe-syncs-another-erasure-set.md) | fixed, but open where a proxy or virtual addressing hides both MinIO's quorums and its drives | a MinIO pool whose sets lie on different servers is refused, which includes any of over 16 servers. With several drives, the key needs `admin:StorageInfo` |
 | [After a purge of the package, a new install never started](purge-leaves-old-cluster.md) | fixed | none |
+| [A nearly full store keeps its reserve from a purge](purge-never-gets-the-reserve.md) | fixed | a spell of `FULL` lasts until the next flush, and after any job the next step, fit beside the reserve, and the leader writes that much more filler to find out |
 | [Closing the Python client ended another thread's write before its deadline](python-close-abandons-write.md) | fixed | none |
 | [A Python client with one address spent its patience on dead connections](python-dead-idle-connections.md) | fixed | none |
 | [A Python snapshot whose pin had lapsed did not pin again, and said nothing](python-pin-is-not-taken-again.md) | fixed | none |
@@ -102,28 +119,57 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A Python write with the caller's token outlasted its 45 s](python-token-call-outlasts-limit.md) | fixed | none |
 | [Over a narrow link, no copy of a Python write arrived by its deadline](python-write-late-on-narrow-link.md) | fixed | a large write takes a system call for each 16 KiB, not each 128 KiB |
 | [The Python client could not send a write of about 6,000 bytes](python-write-of-6000-bytes.md) | fixed | writes are packed in Python, even with hiredis, and their values are copied twice |
+| [A store that a quick load filled stays full](quick-load-leaves-store-full.md) | fixed | a burst of large values raises the budget of background writes at once |
+| [A write that timed out within 0.5 s replaced a newer one](quick-timeout-write-lands-on-newer.md) | fixed, but for a timeout under 0.1 s and a proxy that takes the replies, which no server can see | after a late half-close, writes wait for a round trip. Those that were uploading or looking up a key, or behind one that was, get `LAGGING`, as in 0.2.0. Those that were queued for the leader get `OVERLOADED`. |
+| [Reads make a slow store seem too slow for the lease](reads-make-store-seem-slow.md) | fixed | up to 50 more connections from a leader to a slow store |
+| [A node with an empty disk said that it was ready](ready-while-cold.md) | fixed | a cold node passes /readyz later, by the time that it takes to fetch its share |
 | [`RECENT` missed a write that the Python client sent with `execute`](recent-misses-execute.md) | fixed | the first `RECENT` read after an `execute` also sends `NOW`, and so needs a leader |
+| [RECENT missed a write long after its deadline](recent-misses-overdue-write.md) | fixed | a follower that has only the store's word refuses `RECENT` once its newest batch is 6.5 s old, by the store's clock or the cluster's |
+| [A node whose key had expired, or could not delete, ran on as if it were well](refused-key-is-silent.md) | fixed | A node exits once its key has been refused for 10 s, even if only for deletes. |
 | [A node aborted if epoll refused a new connection](refused-watch-aborts-a-node.md) | fixed | none |
 | [Other clients' renewals made a stall use up a pin](renewals-in-a-stall-expire-pins.md) | fixed before its release | none |
 | [A node kept its certificate after a renewal](renewed-certificate-ignored.md) | fixed | three `stat` calls a second, on a node that has a certificate |
 | [`require-watch` gave nil for a transaction that had committed](require-watch-applies-twice.md) | fixed | a program must handle an error where its retry on nil used to do |
+| [A follower's protocol could wait out a stall of the serving thread](ride-watchdog-off-after-a-pause.md) | fixed | one more lock in a turn that skips its poll |
+| [Connections to S3 could take the descriptors of clients and peers](s3-connections-pass-their-share.md) | fixed | under a hard limit of about 14,000 open files, fewer requests go to the store at once |
+| [A large write outlived its client's timeout in a pause of under 1 s](short-pause-hides-a-timeout.md) | fixed | after a pause of 0.5 s, the writes of a connection with 16 KiB unread wait 0.25 to 1 s |
+| [A full store with a short reserve lost its leader](short-reserve-loses-its-leader.md) | fixed | such a store takes fewer deletes at a time, and has more checkpoints |
 | [A leader went on acknowledging after the store lost its last records](short-rollback-goes-unseen.md) | fixed if the newest records go, and open if a later one is spared | one more look for each record, beside the look at the gate |
 | [SIGHUP killed a node that was starting](sighup-kills-a-starting-node.md) | fixed, but for the time that the system's loader takes | none |
 | [One slow listing got all of a downtime's dates refused](slow-listing-erases-downtime.md) | fixed, unless no listing succeeds for a minute | new dates, and ages, wait for the listing |
 | [Slow lookups of names kept followers from their leader](slow-lookups-keep-followers-out.md) | fixed | while lookups take over 20 ms, a dial may go to a host's previous address once more |
+| [Refused writes end fresh reads in a stall, despite deputies](stall-under-writes-stops-reads.md) | fixed | none |
+| [A node that starts while a link inside MinIO is cut stays down](start-during-cut-link-exits-2.md) | fixed | a store that has really become unsafe is condemned about 10 s later |
 | [The password went to whatever listened at a stopped node's address](status-page-gives-password-away.md) | fixed | two round trips for each new connection with a password, and the new clients cannot log in to a node of 0.3.0 |
+| [Pipelines of a steady depth time out in a mild overload](steady-pipelines-time-out.md) | fixed | under a flood of lookups for writes, the newest get goes first after 2.5 s and not 0.75 s |
+| [Whoever could read the store could join as a peer, with no password](store-reader-joins-as-peer.md) | fixed. In an upgraded cluster, that is an hour after the last node of 0.3.0 has left. | nodes with different passwords no longer link. Peers have a version 7, and `cluster` an optional field. Until the change, each node of an upgraded cluster looks at the store every 2 s, and at the change |
+| [After a change of leader, a date showed a write that took effect seconds later](successor-dates-a-late-write-early.md) | fixed, unless the leader dies before it can log a late confirmation | a byte in each batch, and about 12 more for each batch that took over 0.5 s |
 | [`takeover` failed in a full or newly upgraded store, and wrote to a later format](takeover-fails-or-oversteps.md) | fixed | none |
 | [A mistaken takeover lost writes, allowed stale reads and forked the log](takeover-of-a-live-panel.md) | fixed, but for reads on a panel whose every clock stood still | with deputies, a commit on Amazon's S3 takes two requests, and reads outlast a stall by only 30 s; a takeover takes 34 s |
+| [During an upgrade, `takeover` outwaited panels that never lapse](takeover-trusts-old-members.md) | fixed | a takeover from a leader of 0.3.0 needs `--panel-is-dead`; fresh reads wait for the store until enough followers are upgraded |
 | [A test of refusals read its replies too early](test-reads-before-its-input-is-taken.md) | not a bug of the product, and the test is mended | none |
 | [Cluster tests began before the leader's first record](tests-begin-before-the-first-record.md) | not a bug of the product, and the tests are mended | none |
 | [A token expired before its write had landed](token-expires-in-a-stall.md) | fixed | tokens are kept longer by the length of each stall |
 | [Two backups at once could destroy their store on MinIO](two-backups-replace-a-root.md) | fixed | about 20 more small requests for each root of a backup, with three readings of its manifest, and one more root after a race |
+| [Two power cuts of MinIO in one election left a gap in the log](two-power-cuts-in-an-election.md) | fixed | a candidate sends two gets of one byte for each unconfirmed record, where it sent one look. No step is added. |
 | [After a failed delete, a lost root made `restore` give an older backup](undeleted-manifest-restores-old-backup.md) | fixed before its release | backups fail while an older manifest cannot be deleted |
+| [An unfinished first backup by the next release shuts this one out](unfinished-next-backup-locks-store.md) | fixed | after a later release's `restore`, its new format needs an `UPGRADE` |
 | [After one server of MinIO had been down, another's outage left no leader](unhealed-latches-hold-up-a-failover.md) | fixed before its release | the leader sends two more `HEAD`s a second, on stores with latches |
+| [One follower with no route to its peers deposes a sound leader](unroutable-follower-deposes-leader.md) | fixed | the only survivor of three or more nodes waits a lease, not half of one |
+| [Stores that lose acknowledged writes were accepted](unsafe-stores-accepted.md) | fixed where a node can see the fault, and open where it cannot | one more request to MinIO in each trial. Stores that were accepted are now refused, and a trial on a MinIO that does not sync needs `VARVE_ACCEPT_NO_JOURNAL=yes` too. |
+| [A leader checked its batch only once it was durable](unsound-batch-reaches-the-log.md) | fixed | the leader makes one more pass over each batch's keys, which was not timed |
+| [`UPGRADE` forgets an old node when the lead moves](upgrade-forgets-old-node.md) | fixed | for 10 s, a new leader also refuses for an old node that left up to 10 minutes ago |
+| [An upgrade ended the old log before records that MinIO's absent drives hid](upgrade-misses-hidden-records.md) | fixed for drives that MinIO reports away | while a drive is away, no log of 0.2.0 or earlier is upgraded, and no node of this release succeeds a leader of 0.3.0 |
 | [The upgrade broke a live pin in a store that 0.2.0 had made](upgrade-refuses-pinned-past.md) | fixed | none |
+| [One kind of step that did not fit kept all others from freeing a full store](urgent-merges-keep-store-full.md) | fixed | a full store can have more than 16 runs |
+| [A drive of MinIO that was away for a moment stopped a node's service for good](vanished-drive-stops-service.md) | fixed | one more get for each trial |
+| [`verify` passed a log whose last records were lost or hidden](verify-passes-a-marked-end.md) | fixed | one more get |
+| [`verify` passes a restored store that has lost `origin`](verify-passes-lost-origin.md) | fixed | none |
+| [`verify` said that a stopped store was changing](verify-takes-anchor-for-change.md) | fixed | none |
 | [An overlay that ignores syncs was accepted](volatile-overlay-accepted.md) | fixed | none |
 | [A write took effect after its deadline, and after the read that had settled it](write-lands-after-its-deadline.md) | fixed | while a write with `NOTAFTER` is past its deadline and not yet in the store, all fresh reads wait, and then get `LAGGING`, with deputies too |
-| [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
+| [A write that waited through a pause at a port that had just opened was applied](write-waits-at-an-opening-port.md) | fixed | none |
+| [A successor with a wrong clock spoiled the dates before it](wrong-successor-blurs-earlier-dates.md) | fixed | none |
 | [An earlier build waits, and does not exit, on a store whose only mark is in the log](old-build-waits-on-a-marked-log.md) | not a bug of this release, and now documented | none |
 | [TSan now and then reported a race inside OpenSSL](race-report-in-openssl.md) | not a bug of the product, and the report is avoided | a node decodes all of its authorities as it starts |
 | [A deposed leader answered an old question with its successor's proof](old-question-new-proof.md) | fixed, and never released | one comparison for each question |
@@ -134,7 +180,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An age was refused just after a change of leader](ages-wait-for-evidence.md) | fixed before its release | a new leader lists about a second of the log, where it listed one record; an age that the clocks leave in doubt gets `ERR` after 2.5 s |
 | [Two faults of clocks in one second gave a wrong date or age](two-clock-faults-in-a-second.md) | fixed before its release, but for what no server can tell | after a long freeze of the leader, short ages wait about 1 s |
 | [An age was too young by a step of the clock](age-counts-an-unlogged-step.md) | fixed before its release | none |
-| [A bucket's expiry rule went unnoticed](bucket-expires-live-objects.md) | fixed, as far as a client of the bucket can. It cannot keep a new rule from deleting objects that are already old enough | two short listings and two `HEAD`s in each trial, which a leader runs every 30 s. |
 | [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |
 | [Commits stalled while the reserve took its inodes](commits-wait-for-inodes.md) | fixed before its release | the reserve takes its inodes 64 records sooner |
 | [A fast clock on a successor made a date too new](drift-hides-a-short-freeze.md) | fixed before its release | a date in the second before a pause or a failover reads earlier by 1% of its length |
@@ -169,7 +214,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [redis-py could not parse COMMAND in RESP3](command-fails-in-resp3.md) | fixed | none |
 | [A leader deleted a store that was nested under its complaints](complaints-delete-nested-store.md) | fixed | none |
 | [CONFIG SET of several pairs could apply in part](config-set-half-applied.md) | fixed | the peer protocol's command for settings holds a list |
-| [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it |
 | [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. After 32 changes of leader since its last backup, a cluster needs `--not-a-copy` once. So does one whose last backup recorded no leader, is below the horizon, and has had its newest row changed. |
 | [A node that had read a slot's loser said `CORRUPT` of a sound log](corrupt-after-a-slots-loser.md) | fixed | A node that finds a confirmed slot empty first reads its unconfirmed records again, at two gets each. |
 | [The wrong row of a CSV file counted as its header](csv-wrong-header.md) | fixed | a file of one column is held back for its first 100 lines. Its rules for a second header [lost rows](import-guesses-what-is-data.md), and were replaced. |
@@ -244,7 +288,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A missing manifest was reported as a store that did not answer](k30-missing-manifest-blames-store.md) | fixed | none |
 | [The loss of the log's last records was silent](k5-lost-log-tail-is-silent.md) | fixed | one thread, and one small write to the cache directory every 100 ms, never synced |
 | [A killed backup's half-written files stayed for good in a directory](killed-backups-temporary-files.md) | fixed | the backup that meets the full store still fails, and each create that does lists `.tmp/` |
-| [An export that was killed inside a write passed for a whole one](killed-export-looks-whole.md) | fixed | JSON Lines go to a pipe or to standard output in writes of 4 KiB, not 1 MiB |
 | [A killed `export > FILE` could pass for a whole one](killed-export-to-file-looks-whole.md) | fixed | about one row in 250 of a redirected file has a space or two after its brace, so its bytes differ from those of `export FILE` |
 | [A follower that was behind idled between failed reads of the log](lagging-between-tries-to-read-the-log.md) | fixed | While its reads of the log fail, a follower tries up to 20 times a second, as often as it polls a sound store. It was 2 to 4 times. |
 | [On a slow store, no leader ever regained a lease](lapsed-lease-never-regained.md) | fixed | on a store whose requests take over a quarter of the lease, a failover waits for four requests' time, not the lease |
@@ -346,10 +389,8 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [With a tiny ingest, refusals alone could keep it full](refusals-cut-empty-generations.md) | fixed | none |
 | [A starting node took connections that it did not serve](starting-node-holds-clients.md) | fixed | a client that connects during a start must try again |
 | [S3's long tail closed the window of gets](long-tail-closes-the-window.md) | fixed | the log's requests may queue 20 ms longer at a store that is near and overloaded |
-| [A node with an empty disk said that it was ready](ready-while-cold.md) | fixed | a cold node passes /readyz later, by the time that it takes to fetch its share |
 | [The Python client's RECENT went back before what history() had read](recent-behind-history.md) | fixed | `history()` of a key with no versions makes a second request |
 | [After a refused DISCARD, a GET answered QUEUED](refused-discard-leaves-multi.md) | fixed | none |
-| [A node whose key had expired, or could not delete, ran on as if it were well](refused-key-is-silent.md) | fixed | A node exits once its key has been refused for 10 s, even if only for deletes. |
 | [Clients that were set to another database overwrote database 0](refused-select-writes-database-0.md) | fixed | none |
 | [A node on a relative store stopped when the folder that it began in was removed](relative-store-taken-for-moved.md) | fixed | none |
 | [A node took the store for rolled back after a late record had replaced a fence](replaced-fence-taken-for-a-rollback.md) | fixed | One more get in each collection, for an ended epoch that has late creates above its fence. An epoch whose fence was replaced may keep a lost election's fence as well as its highest record. |
@@ -426,7 +467,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A test's digest outlasted the retention](unpinned-digest-in-a-test.md) | fixed | none |
 | [A leader stayed for good if those who could not reach it might not lead](unreachable-leader-never-lead.md) | fixed | none |
 | [One unreadable record lost an acknowledged write](unreadable-last-record.md) | fixed | a node that reads the log's end from the store sends a look beside each get. Nobody leads while the last record exists and cannot be read. |
-| [A drive of MinIO that was away for a moment stopped a node's service for good](vanished-drive-stops-service.md) | fixed | one more get for each trial |
 | [`verify` did not check the values of the last records](verify-skips-last-records.md) | fixed | none |
 | [Collection of the log slowed down without end on a versioned bucket](versioned-bucket-stalls-collection.md) | fixed | While the whole log cannot be listed, what earlier leaders left uncollected stays. |
 | [A connection that waited at a paused node's port was closed for silence](waiting-connection-taken-for-silent.md) | fixed | the kernel also probes connections that wait to be accepted, on every port, and resets one that is cut off for 6 s |
