@@ -23,6 +23,7 @@ describes it as it is now.
 - [Asking whether an object exists, and sending a create only once](proof-of-absence.md)
 - [Latches: proof from objects that are present](latches.md)
 - [What proof from present objects costs](cost-of-present-proof.md)
+- [What the later fixes cost](cost-of-later-fixes.md)
 - [Reported absence](reported-absence.md)
 - [How records reach 64 nodes](replication.md)
 - [What makes a failover short](failover.md)

@@ -84,6 +84,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A library that reconnects inside `MULTI` applies the rest as single writes](ioredis-loses-multi.md) | fixed under the name `require-multi`. No server can fix it without one. | none |
 | [`import` found the key column in any case only in ASCII](key-column-case-beyond-ascii.md) | fixed | none |
 | [An export that was killed inside a write passed for a whole one](killed-export-looks-whole.md) | fixed | JSON Lines go to a pipe or to standard output in writes of 4 KiB, not 1 MiB |
+| [A stale write of over 8 MiB was refused a second late](large-stale-write-refused-late.md) | fixed | none |
 | [The last read of a fixed batch is refused in an overload](last-read-of-a-batch-refused.md) | fixed | the first lone read after a batch is not refused either |
 | [Deputies over 5 ms away make steady reads stop the log](late-deputy-floods-looks.md) | fixed | none |
 | [Settling a write gave `LATE`, though it had committed](late-for-a-write-that-committed.md) | fixed | a token with a deadline takes room in the store for 410 s in place of 210 |

@@ -92,6 +92,10 @@ void LateWriteGuard::OnHoldLook(Instant now, const Input& input) {
   Hold& hold = hold_.value();
   const bool came = std::exchange(hold.received, input.received) < input.received + input.unread;
   const bool coming = came && !input.ended;
+  // All that can be stale is here, so no request that follows a reply can be taken for part of it.
+  if (stale_before_ == kOpenEnded && input.received + input.unread >= stale_limit_) {
+    stale_before_ = stale_limit_;
+  }
   if (coming && now < hold.ends) return;
   if (!coming && input.parsed == input.started) late_close_by_ = kLongAgo;
   input_stuck_ &= now < resent_by_;

@@ -192,6 +192,18 @@ TEST(LateWriteGuard, LongPauseSpoilsWhatWasBehindAFullWindow) {
   EXPECT_TRUE(story.guard.IsStale(20'000, story.input.received, false)) << "its EXEC";
 }
 
+TEST(LateWriteGuard, RefusalsWaitNoLongerOnceAllThatCanBeStaleHasCome) {
+  Story story;
+  story.Pause(5500ms, 20'000);
+  story.Send(LateWriteGuard::kMostHeldBytes);
+  story.input.unread = 2 * kMiB;
+  story.Pass(260ms);
+  EXPECT_FALSE(story.guard.holds_requests());
+  EXPECT_TRUE(story.guard.holds_writes());
+  EXPECT_TRUE(story.IsStale(story.input.received - 1));
+  EXPECT_FALSE(story.IsStale(story.input.received));
+}
+
 TEST(LateWriteGuard, InputThatKeepsComingAfterACutIsHeldForASecond) {
   Story story;
   story.Pass(2500ms, /*cut=*/true);

@@ -391,7 +391,9 @@ Task<> Connection::HoldWrites() {
     if (guard_.holds_writes()) {
       co_await Sleep(LateWriteGuard::kLateCloseTime);
       ++looks;
+      const bool held_requests = guard_.holds_requests();
       guard_.OnHoldLook(Now(), progress(stream_.UnreadBytes()));
+      if (held_requests && guard_.holds_writes() && !guard_.holds_requests()) Pump();
     } else {
       co_await backoff.Wait();
       close_in_doubt_ = !interpreter_.done() || stream_.UndeliveredBytes() > 0;
