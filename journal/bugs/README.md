@@ -14,6 +14,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A small store can be full again just after it has room](full-again-just-after-room.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [Valkey GLIDE cannot be given several nodes' addresses](glide-refuses-several-addresses.md) | open | none |
+| [Going back to 0.3.0 does not roll once peers must prove the password](going-back-strands-nodes.md) | open. It came with the fix of [a worse bug](store-reader-joins-as-peer.md). | none yet |
 | [A directory that loses its last records is served in silence](lost-tail-with-no-note.md) | open | none yet |
 | [MinIO destroys what it wrote without one drive, if another is replaced before it has healed](minio-purges-unhealed-objects.md) | open | none yet |
 | [A proxy that repeats an old write, while MinIO hides the log's end, loses a write](repeated-write-lowers-a-mark.md) | open. No fix can exist. | none |

@@ -144,7 +144,7 @@ bool LooksLikeProse(std::string_view words) {
 }
 
 bool KeyStyles::RulesOut(std::string_view words) const {
-  return !empty_ && !HasDigit(words) && (StandsOut(words) || LooksLikeProse(words));
+  return !empty_ && !HasDigit(words) && (all_have_digits_ || LooksLikeProse(words));
 }
 
 void KeyStyles::Add(std::string_view key) {

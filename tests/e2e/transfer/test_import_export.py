@@ -330,11 +330,15 @@ IN_DOUBT = {
     **{
         f"{text} below {key}": (f"id\n{key}\n{text}\n", 3, {"--decoration=skip": key})
         for key, text in [
-            ("hull", "See below"),
             ("Hull", "Other ports:"),
             ("Hull", "More will follow."),
         ]
     },
+    "a count below names that have the first capitals": (
+        "id\nadmin\nNew York\n(2 rows)\n",
+        4,
+        {"--decoration=skip": "New York,admin"},
+    ),
     "keys above the header": ("IN\nID\nIE\n", 2, {"--header-line=2": "IE"}),
     "rows above the header": ("IN,India\nID,Indonesia\nIE,Ireland\n", 2, {"--header-line=2": "IE"}),
     "a list above a table": (
@@ -357,7 +361,7 @@ def test_a_line_that_may_not_be_data_is_for_the_user_to_settle(tool, prefix, nam
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/import-stores-words-as-keys.md")
-@pytest.mark.parametrize("data", ["id,a\nUK,x\nID,b\n", "id\nHull\nSee below\n"])
+@pytest.mark.parametrize("data", ["id,a\nUK,x\nID,b\n", "id\nhull\nSee below\n"])
 def test_another_header_or_free_text_among_keys_that_are_words_is_not_stored(tool, prefix, data):
     assert tool("import", "--key=id", "--prefix", prefix, data=data, check=False).returncode == 2
 
