@@ -10,8 +10,8 @@
 namespace varve::resp {
 namespace {
 
-// Far longer than a write takes, while there is a leader.
-constexpr Duration kTimeForLastWrites = 1s;
+// The time in which any write is promised an answer.
+constexpr Duration kTimeForLastWrites = 4s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kShedInterval = 2ms;
 

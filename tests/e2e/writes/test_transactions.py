@@ -2,7 +2,9 @@
 
 import contextlib
 import random
+import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -186,6 +188,23 @@ def test_a_drain_that_runs_out_of_time_answers_each_write_that_commits(
         stopped.result()
     other.call("SET", "later", "than any write of that node")
     assert 0 < committed == int(other.call("GET", "count")) < 1000
+
+
+def test_a_drain_answers_a_last_write_that_is_slow(start_cluster, connect):
+    cluster = start_cluster(1, lease="10s")
+    leader, node = cluster.nodes[0], cluster.add_node(never_lead=True)
+    db = connect(node)
+    assert db("WATCH", "stock") == "OK"
+    with ThreadPoolExecutor(1) as pool:
+        stopped = pool.submit(node.stop)
+        time.sleep(3)
+        leader.process.send_signal(signal.SIGSTOP)
+        db.send(frames([("INCR", "count")]))
+        time.sleep(2.5)
+        leader.process.send_signal(signal.SIGCONT)
+        reply = db.read()
+        stopped.result()
+    assert reply == 1 or reply.word == "UNKNOWN" or leader.call("GET", "count") is None
 
 
 @pytest.mark.parametrize("database", [[1], ["one"], ["01"], [""], [1 << 64], [1, 2], []], ids=str)
