@@ -26,7 +26,7 @@ constexpr int kCompactionNiceness = 10;
 // Compression is three quarters of their work.
 constexpr size_t kCompressors = 4;
 
-constexpr Duration kDrainPatience = 8s;
+constexpr Duration kDrainPatience = 5s;
 constexpr Duration kStuckAfter = 5s;
 constexpr Duration kCaughtUpLag = 1s;
 constexpr Duration kReplayStall = 1s;

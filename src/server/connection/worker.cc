@@ -10,8 +10,8 @@
 namespace varve::resp {
 namespace {
 
-// The time in which any write is promised an answer.
-constexpr Duration kTimeForLastWrites = 4s;
+// Half of a drain. The other half lets transactions that have begun come to their end.
+constexpr Duration kTimeForLastWrites = 2500ms;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kShedInterval = 2ms;
 
