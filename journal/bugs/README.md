@@ -10,6 +10,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node replaced a good certificate with one that peers refuse](bad-renewal-replaces-good-certificate.md) | partly fixed | a new authority takes three steps, or a restart |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [Some dates are still inexact or refused](dates-that-are-not-exact.md) | open | none yet |
+| [A drain left a slow write unanswered](drain-leaves-slow-write-unanswered.md) | partly fixed | a draining node refuses writes after 2.5 s, not 4 |
 | [A failover takes far more than a dozen requests](failover-takes-thirty-requests.md) | open | none yet |
 | [A small store can be full again just after it has room](full-again-just-after-room.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |

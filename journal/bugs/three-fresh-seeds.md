@@ -16,4 +16,17 @@ Cost: none
 | 1cc23592 | 9100249, 9103158, 9103407 | No reachable leader in time, on a slow store | Open |
 | 1cc23592 | 9101631 | A thawed leader, whose successor's claim may have been out of sight, refused requests for 10 s before it gave up | Open |
 
+At f5c8a4c4, 18 of 60,000 seeds from 12000000 failed, and one of the next few thousand. None lost a write, and none has been traced. The 5,000 from 12015000 and from 12040000 had `--failing-minio`,
+and those from 12030000 had `--deputies`. The rest had no option.
+
+| Seeds | Failure |
+| --- | --- |
+| 12042049 | **`LATEST` missed a write whose deadline had passed.** Both nodes' wall clocks were fast, and the leader was frozen with its clock more than once. |
+| 12014840 | **Dates were up to 6 s too new,** after every node's clock was set back. |
+| 12005938 | **A date was 0.7 s too old,** on a lone node with a wrong clock, after a freeze. |
+| 12015241 | **An age did not count from after its connection's past.** |
+| 12016872, 12019559, 12045457, 12054186, 12055146, 12061972 | Writes still got `UNKNOWN` once the faults had stopped. |
+| 12017179, 12041305, 12059885 | No reachable leader in time |
+| 12003668, 12016811, 12018362, 12040580, 12043156, 12046241 | An error with no excuse |
+
 **Test.** None but the seeds.
