@@ -10,4 +10,4 @@ Cost: a draining node refuses writes after 2.5 s, not 4
 
 **Fix.** It has 2.5 s, so a slower one can still go unanswered. A drain of 8 s gave it all 4, but broke the promise to exit within 5, and was undone.
 
-**Test.** `test_a_drain_answers_a_last_write_that_is_slow`.
+**Test.** `test_a_drain_lets_no_slow_write_commit_unanswered`.

@@ -190,7 +190,7 @@ def test_a_drain_that_runs_out_of_time_answers_each_write_that_commits(
     assert 0 < committed == int(other.call("GET", "count")) < 1000
 
 
-def test_a_drain_answers_a_last_write_that_is_slow(start_cluster, connect):
+def test_a_drain_lets_no_slow_write_commit_unanswered(start_cluster, connect):
     cluster = start_cluster(1, lease="10s")
     leader, node = cluster.nodes[0], cluster.add_node(never_lead=True)
     db = connect(node)
@@ -202,9 +202,12 @@ def test_a_drain_answers_a_last_write_that_is_slow(start_cluster, connect):
         db.send(frames([("INCR", "count")]))
         time.sleep(2.5)
         leader.process.send_signal(signal.SIGCONT)
-        reply = db.read()
+        reply = None
+        with contextlib.suppress(ConnectionError):
+            reply = db.read()
         stopped.result()
-    assert reply == 1 or reply.word == "UNKNOWN" or leader.call("GET", "count") is None
+    leader.call("SET", "later", "than any write of that node")
+    assert (reply == 1) == (leader.call("GET", "count") is not None)
 
 
 @pytest.mark.parametrize("database", [[1], ["one"], ["01"], [""], [1 << 64], [1, 2], []], ids=str)
