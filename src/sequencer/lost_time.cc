@@ -36,8 +36,6 @@ void LostTime::Hear(Instant now, Duration lead) {
 }
 
 Duration LostTime::most() const {
-  // A store's clock that has come to agree with the cluster's was only set right.
-  if (std::chrono::abs(lead_) <= kNoise) return {};
   const Duration rise = lead_ - std::ranges::min(periods_, {}, &Period::lead).lead;
   return rise > kNoise ? rise + kDateGrain : Duration{};
 }

@@ -139,6 +139,20 @@ TEST_P(LateLanding, IsRefusedByALeaderThatWasFrozenPastTheDeadline) {
   EXPECT_EQ(Outcome(leader_.Submit(Booking(1s))), "OK");
 }
 
+TEST_P(LateLanding, IsRefusedThoughTheFreezeHasMadeFastClocksRight) {
+  for (TestNode& node : cluster_.nodes()) node.process().StepWallClock(6s);
+  cluster_.RunFor(80s);
+  const Commit booking = Booking(1s);
+  Freeze();
+  cluster_.RunFor(6s);
+  for (TestNode& node : cluster_.nodes()) node.process().StepWallClock(-6s);
+  auto write = leader_.SubmitAsync(booking);
+  leader_.Thaw();
+  EXPECT_THAT(Outcome(write.get()), testing::AnyOf("LATE", "OVERLOADED", "LAGGING"));
+  cluster_.RunFor(20s);
+  EXPECT_EQ(leader_.Get("k"), "old");
+}
+
 TEST_P(LateLanding, OfASettingIsRefusedAfterAFreezeToo) {
   const auto shorten = [this] {
     return Configure{.changes = {{"retention", 20s}}, .not_after = Booking(1s).not_after};
