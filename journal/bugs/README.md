@@ -10,7 +10,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node replaced a good certificate with one that peers refuse](bad-renewal-replaces-good-certificate.md) | partly fixed | a new authority takes three steps, or a restart |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [Some dates are still inexact or refused](dates-that-are-not-exact.md) | open | none yet |
-| [A drain left a slow write unanswered](drain-leaves-slow-write-unanswered.md) | partly fixed | a draining node refuses writes after 2.5 s, not 4 |
 | [A failover takes far more than a dozen requests](failover-takes-thirty-requests.md) | open | none yet |
 | [A small store can be full again just after it has room](full-again-just-after-room.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
@@ -52,6 +51,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Deleted values can stay in a quiet store for good](deleted-data-never-freed.md) | fixed | a step of compaction looks up each sample that it newly draws, in the runs above it |
 | [Followers of a dismissed leader understated their lag](dismissed-leader-understates-lag.md) | fixed | with deputies, a follower's lag reads up to 50 ms higher |
 | [Scans of small documents fail where they should be slowed](document-scans-fail-together.md) | fixed | on a busy store a page of large values is shorter, its scan drops what it had read ahead, and the gets under way at its end are wasted |
+| [A drain left a slow write unanswered](drain-leaves-slow-write-unanswered.md) | fixed | none |
 | [A new leader's first cut forgot the batches that it had yet to date](early-cut-forgets-undated-batches.md) | fixed | if that leader dies too, their dates may be refused |
 | [Each failover left an empty folder in a directory store](empty-log-folders.md) | fixed | each collection of the log reads one folder more |
 | [Stale reads when every clock that a read relies on has stopped](every-clock-stopped.md) | fixed for default settings. For the rest, no fix can exist. | a node that reads its hypervisor's clock makes the round trip for fresh reads, unless it has `--trust-host-clock` |
@@ -63,6 +63,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [MinIO's "not found" cut the log short, and let two nodes lead](false-miss-loses-writes.md) | fixed, for epochs that this release begins | on S3 servers other than Amazon's, one more request in a row for each commit and four or five for each election. While an object that they need is out of sight, writes and failovers wait. |
 | [One false "not found" stopped nodes, or was reported as a rollback or as damage](false-miss-stops-nodes.md) | fixed | on S3 servers other than Amazon's, a store that truly lost an object gives `UNAVAILABLE` and a warning, not `CORRUPT` and an exit |
 | [A fast monotonic clock got all earlier dates refused](fast-monotonic-clock-erases-dates.md) | fixed | clocks that are all slewed back by under 5% no longer put earlier dates in doubt |
+| [A freeze that made fast clocks right let a write pass its deadline](freeze-that-sets-clocks-right.md) | fixed | when a store's slow clock is set right, writes with nearer deadlines than that step get `OVERLOADED` for a minute |
 | [A thawed leader committed a write whose call had ended](frozen-leader-outlives-deadline.md) | fixed for a loss that the store's clock shows, and deadlines of up to a minute | unless the leader's clock counts freezes, a write with `NOTAFTER` waits for one more request to the store, and so do the writes behind it. Clients report an unknown |
 | [With deputies, a thawed leader showed a write absent after its deadline](frozen-panel-outlives-a-deadline.md) | fixed | while a write with `NOTAFTER` is on its way to the store, fresh reads wait for the store despite deputies, unless the leader's clock counts freezes. In a stall they then end at once, not at the deadline. |
 | [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | fixed | a backup that runs out of room copies its changes twice, and writes a root for each step. The first gigabyte of a backup or a restore has about five times as many tables. |

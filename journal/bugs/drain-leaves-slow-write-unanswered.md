@@ -1,13 +1,17 @@
 # A drain left a slow write unanswered
 
-State: partly fixed
+State: fixed
 
-Cost: a draining node refuses writes after 2.5 s, not 4
+Cost: none
 
 **Found by** CI, under ASan on a loaded machine: a draining node answered 64 transactions, and 65 committed.
 
 **Cause.** The last write had 1 s before the node exited, though a write may take 4. That the run's write was so slow is inferred, since its timing was not recorded.
+The main thread also ended the drain by its own timer, whether or not a starved worker had sent its replies.
 
-**Fix.** It has 2.5 s, so a slower one can still go unanswered. A drain of 8 s gave it all 4, but broke the promise to exit within 5, and was undone.
+**Fix.** A write that has no verdict 150 ms before the end gets `UNKNOWN`. A library does not send that again, as it would an unanswered one. Each worker ends its own drain.
+
+**What failed.** A drain of 8 s gave the last write all of its 4, but broke the promise to exit within 5. Refusing writes after 2.5 s only narrowed the window, and
+made the node refuse writes that it owed: under TSan, `test_a_drain_answers_every_write_that_it_applies` failed.
 
 **Test.** `test_a_drain_lets_no_slow_write_commit_unanswered`.

@@ -55,8 +55,8 @@ Task<> Server::Drain(Duration patience) {
   drains.reserve(loops_.size());
   for (size_t i = 0; i < loops_.size(); ++i) {
     drains.push_back(Begin(*loops_[i], [this, i, deadline](const Promise<Done>& done) {
-                       workers_[i]->Drain(deadline, done);
-                     }).OrAt(deadline, {}));
+      workers_[i]->Drain(deadline, done);
+    }));
   }
   for (const Future<Done>& drain : drains) co_await drain;
 }

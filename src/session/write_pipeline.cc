@@ -73,7 +73,7 @@ Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_u
   if (const Status valid = Validate(command); !valid.ok()) {
     return Future<Result<Receipt>>::Ready(valid.error());
   }
-  return Start(tasks_, Write(std::move(command), awaited_until, prepared_at));
+  return Start(tasks_, Write(std::move(command), std::min(awaited_until, answer_by_), prepared_at));
 }
 
 void WritePipeline::YieldToNewerWrites() {

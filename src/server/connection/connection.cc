@@ -70,7 +70,8 @@ void Connection::HeedGuard() {
   if (end != Instant::max() && Now() >= end) client.session.Abandon();
 }
 
-void Connection::Drain() {
+void Connection::Drain(Instant answer_by) {
+  interpreter_.client().session.AnswerBy(answer_by);
   draining_ = true;
   NoteIfSocketDrained();
   Pump();
@@ -125,7 +126,7 @@ bool Connection::WatchSilence() {
   OutliveCuts();
   spared_until_ = Now() + kSparedTime;
   interpreter_.client().session.Abandon();
-  Drain();
+  Drain(*spared_until_);
   return true;
 }
 

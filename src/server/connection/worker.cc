@@ -10,8 +10,9 @@
 namespace varve::resp {
 namespace {
 
-// Half of a drain. The other half lets transactions that have begun come to their end.
-constexpr Duration kTimeForLastWrites = 2500ms;
+// Far longer than a write takes, while there is a leader.
+constexpr Duration kTimeForLastWrites = 850ms;
+constexpr Duration kTimeForLastReplies = 150ms;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kShedInterval = 2ms;
 
@@ -45,13 +46,18 @@ void Worker::Adopt(Descriptor socket, Instant since) {
 void Worker::Drain(Instant deadline, Promise<Done> done) {
   if (connections_.empty()) done.Set({});
   drained_ = std::move(done);
-  for (const auto& [connection, owner] : connections_) connection->Drain();
-  tasks_.Spawn(EndDrain(deadline - kTimeForLastWrites));
+  const Instant answer_by = deadline - kTimeForLastReplies;
+  for (const auto& [connection, owner] : connections_) connection->Drain(answer_by);
+  tasks_.Spawn(EndDrain(answer_by));
 }
 
-Task<> Worker::EndDrain(Instant at) {
-  co_await SleepUntil(at);
+// The last wait counts from this thread's waking, so that a busy one still sends its replies.
+Task<> Worker::EndDrain(Instant answer_by) {
+  co_await SleepUntil(answer_by - kTimeForLastWrites);
   for (const auto& [connection, owner] : connections_) connection->EndDrain();
+  co_await SleepUntil(answer_by);
+  co_await Sleep(kTimeForLastReplies);
+  if (drained_) drained_->Set({});
 }
 
 void Worker::Destroy(Connection& connection) {

@@ -25,8 +25,8 @@ class Worker {
 
   // Takes a socket that the service has counted. Its first bytes came no earlier than `since`.
   void Adopt(Descriptor socket, Instant since);
-  // Drains every connection, and sets `done` when none is left. Writes stop starting in time to be
-  // answered by `deadline`.
+  // Drains every connection, and sets `done` when none is left, or at `deadline`. Every write that
+  // has started is answered by then.
   void Drain(Instant deadline, Promise<Done> done);
 
   // For its connections.
@@ -39,7 +39,7 @@ class Worker {
 
  private:
   void OnPause(Duration length, bool is_long);
-  Task<> EndDrain(Instant at);
+  Task<> EndDrain(Instant answer_by);
   Task<> Patrol();
   void InspectAll();
   Task<> WatchMemory();

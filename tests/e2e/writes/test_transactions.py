@@ -172,7 +172,7 @@ def test_a_drain_that_runs_out_of_time_answers_each_write_that_commits(
 ):
     cluster = start_cluster(1, store_delay="20ms", lease="5s")
     other, node = cluster.nodes[0], cluster.add_node(never_lead=True)
-    db, committed = connect(node), 0
+    db, committed, unknown_after = connect(node), 0, []
     increments = [("MULTI",), ("INCR", "count"), ("EXEC",)] * 1000
     if watching:
         assert db("WATCH", "stock") == "OK"
@@ -180,14 +180,18 @@ def test_a_drain_that_runs_out_of_time_answers_each_write_that_commits(
         db.send(frames(increments))
         wait_until(lambda: other.call("GET", "count"))
     with ThreadPoolExecutor(1) as pool:
-        stopped = pool.submit(node.stop)
+        began, stopped = time.monotonic(), pool.submit(node.stop)
         with contextlib.suppress(ConnectionError):
             while True:
                 reply = db("INCR", "count") if watching else db.read()
                 committed += isinstance(reply, int | list)
+                if getattr(reply, "word", None) == "UNKNOWN":
+                    unknown_after.append(time.monotonic() - began)
         stopped.result()
     other.call("SET", "later", "than any write of that node")
-    assert 0 < committed == int(other.call("GET", "count")) < 1000
+    # Only the last write may lack its verdict, and only if that took the rest of the drain.
+    assert len(unknown_after) <= 1 and all(seconds > 4.8 for seconds in unknown_after)
+    assert 0 < committed <= int(other.call("GET", "count")) <= committed + len(unknown_after) < 1000
 
 
 def test_a_drain_lets_no_slow_write_commit_unanswered(start_cluster, connect):
@@ -207,7 +211,8 @@ def test_a_drain_lets_no_slow_write_commit_unanswered(start_cluster, connect):
             reply = db.read()
         stopped.result()
     leader.call("SET", "later", "than any write of that node")
-    assert (reply == 1) == (leader.call("GET", "count") is not None)
+    if getattr(reply, "word", None) != "UNKNOWN":
+        assert (reply == 1) == (leader.call("GET", "count") is not None)
 
 
 @pytest.mark.parametrize("database", [[1], ["one"], ["01"], [""], [1 << 64], [1, 2], []], ids=str)
