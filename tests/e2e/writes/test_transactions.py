@@ -190,7 +190,8 @@ def test_a_drain_that_runs_out_of_time_answers_each_write_that_commits(
         stopped.result()
     other.call("SET", "later", "than any write of that node")
     # Only the last write may lack its verdict, and only if that took the rest of the drain.
-    assert len(unknown_after) <= 1 and all(seconds > 4.8 for seconds in unknown_after)
+    assert len(unknown_after) <= 1
+    assert all(seconds > 4.8 for seconds in unknown_after)
     assert 0 < committed <= int(other.call("GET", "count")) <= committed + len(unknown_after) < 1000
 
 
