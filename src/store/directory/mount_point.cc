@@ -1,49 +1,17 @@
 #include "store/directory/mount_point.h"
 
-#include <mntent.h>
-
 #include <algorithm>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
-#include <memory>
-
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 
 #include "base/envelope.h"
+#include "store/directory/mount_tables.h"
 
 namespace varve {
 namespace {
 
 namespace fs = std::filesystem;
-
-// The deepest mount point in a table like /etc/fstab that `path` lies under. Both end in "/".
-std::string MountPointOf(const std::string& path, const char* table) {
-  std::string deepest = "/";
-  const std::unique_ptr<FILE, int (*)(FILE*)> file(setmntent(table, "re"), endmntent);
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): one thread opens stores.
-  while (const mntent* entry = file ? getmntent(file.get()) : nullptr) {
-    const std::string point = (fs::path(entry->mnt_dir) / "").lexically_normal();
-    if (path.starts_with(point) && point.size() > deepest.size()) deepest = point;
-  }
-  return deepest;
-}
-
-// Where a unit of systemd mounts its volume, ending in "/". Empty for any other file.
-std::string MountPointIn(const fs::path& unit) {
-  std::string point;
-  if (unit.extension() != ".mount") return point;
-  std::ifstream file(unit);
-  for (std::string line; std::getline(file, line);) {
-    const std::pair<std::string, std::string> setting =
-        absl::StrSplit(line, absl::MaxSplits('=', 1));
-    if (absl::StripAsciiWhitespace(setting.first) != "Where") continue;
-    const std::string where(absl::StripAsciiWhitespace(setting.second));
-    point = (fs::path(where) / "").lexically_normal();
-  }
-  return point;
-}
 
 // The file that says which mount point the store at `path` was last under. Empty for a user with no
 // home.
@@ -76,7 +44,7 @@ Status CheckVolumeIsMounted(const std::string& path) {
   std::error_code error;
   const std::string place = fs::weakly_canonical(fs::absolute(path, error), error) / "";
   const bool is_new = HoldsNothing(place);  // First, since looking sets off an automount.
-  const std::string mounted = MountPointOf(place, "/proc/self/mounts");
+  const std::string mounted = MountPointOf(place);
   const fs::path note = NoteOf(place);
   const std::string noted = NotedIn(note);
 
@@ -87,18 +55,14 @@ Status CheckVolumeIsMounted(const std::string& path) {
                      path, point, sign);
   };
   if (is_new) {
-    // The table may name the mount point by the same link as `path` does.
     const std::string given = (fs::absolute(path, error) / "").lexically_normal();
-    for (const std::string& name : {place, given}) {
-      const std::string listed = fs::weakly_canonical(MountPointOf(name, "/etc/fstab"), error) / "";
-      if (listed.size() > mounted.size() && place.starts_with(listed)) {
-        return refuse(listed, "it from /etc/fstab");
-      }
-    }
-    for (const auto& unit : fs::directory_iterator("/etc/systemd/system", error)) {
-      const std::string point = MountPointIn(unit);
+    for (const auto& [name, file] : PlannedMounts()) {
+      // To follow links on any other volume could hang, if its server is dead.
+      const std::string volume = MountPointOf(name);
+      if (!place.starts_with(volume) && !given.starts_with(volume)) continue;
+      const std::string point = fs::weakly_canonical(name, error) / "";
       if (point.size() > mounted.size() && place.starts_with(point)) {
-        return refuse(point, unit.path());
+        return refuse(point, "it from " + file);
       }
     }
     if (noted.size() > mounted.size()) return refuse(noted, note);

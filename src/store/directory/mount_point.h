@@ -9,7 +9,7 @@
 namespace varve {
 
 // For a command that would make a store at `path` if there were none. Fails with kUnavailable if
-// there is none, and /etc/fstab, a mount unit or an earlier call shows that a volume is missing.
+// there is none, and the machine's settings or an earlier call show that a volume is missing.
 Status CheckVolumeIsMounted(const std::string& path);
 
 }  // namespace varve

@@ -74,23 +74,33 @@ def test_no_store_is_made_where_a_volume_is_missing(
     assert not store.exists()
 
 
+UNIT = "[Mount]\nWhat=tmpfs\nWhere={}\nType=tmpfs\n"
+
+
+@pytest.mark.parametrize("given", ["point", "link"])
 @pytest.mark.parametrize(
     ("file", "text", "folder"),
     [
         ("fstab", "none {} tmpfs defaults 0 0\n", "link"),
-        ("systemd/system/data.mount", "[Mount]\nWhat=tmpfs\nWhere={}\nType=tmpfs\n", "point"),
+        ("systemd/system/data.mount", UNIT, "point"),
         ("systemd/system/data.mount", "[Mount]\r\n  Where = {}/ \r\n", "point"),
+        ("systemd/system/local-fs.target.wants/data.mount", UNIT, "point"),
+        ("systemd/system/data.mount.d/place.conf", UNIT, "point"),
+        ("auto.master", "# Volumes\n{}\t/etc/auto.data --timeout=60\n", "point"),
+        ("auto.direct", "{} -fstype=nfs files:/data\n", "point"),
     ],
-    ids=["link in fstab", "mount unit", "untidy mount unit"],
+    ids=["link in fstab", "unit", "untidy unit", "enabled unit", "drop-in", "map", "direct map"],
 )
-def test_no_store_is_made_where_the_system_expects_a_volume(tmp_path, file, text, folder):
+def test_no_store_is_made_where_the_system_expects_a_volume(tmp_path, file, text, folder, given):
     point, etc = tmp_path / "point", tmp_path / "etc"
     point.mkdir()
     (tmp_path / "link").symlink_to(point)
     (etc / file).parent.mkdir(parents=True)
     (etc / file).write_text(text.format(tmp_path / folder))
+    (etc / "auto.master.d").mkdir()
+    (etc / "auto.master.d" / "direct.autofs").write_text("/- auto.direct\n")
     unmounted, state = f"mount --bind {etc} /etc", {"XDG_STATE_HOME": str(tmp_path / "state")}
-    init = ("init", "--if-needed", "--store", tmp_path / folder / "store")
+    init = ("init", "--if-needed", "--store", tmp_path / given / "store")
 
     refused = with_mounts(unmounted, *init, **state)
     assert not any(point.iterdir())
