@@ -18,7 +18,7 @@ Only the fix of interrupted calls came with a new experiment. The other verdicts
 
 | Subject | The two sides | Outcome |
 | --- | --- | --- |
-| Python's deadline | Nothing commits after the call, or an interrupted call's write can | [Fixed](bugs/interrupted-write-lands-later.md) for one interrupt. `execute` still sends its words as given, with no deadline, as a stock client does. |
+| Python's deadline | Nothing commits after the call, or an interrupted call's write can | [Fixed](bugs/interrupted-write-lands-later.md) for one interrupt. So is [`execute`](bugs/execute-has-no-deadline.md). A second interrupt ends the wait, as its user asks. |
 | `RECENT` and the leader | It never asks the leader, or waits for it | It needs no leader that it can reach, but [waits up to a lease](bugs/recent-waits-for-a-leader.md) for a silent one's last record, which is open. To ask nobody would give stale reads after a freeze, so "never has to ask" is gone. |
 | Failovers in a full store | They go on, or only while the reserve lasts | [Partly fixed](bugs/full-store-without-leader.md). A leader must write the log. |
 | A failover's bound | A lease and a dozen requests, or minutes on MinIO | [MinIO's wait](bugs/stuck-request-holds-up-failover.md) is partly fixed, and [the count](bugs/failover-takes-thirty-requests.md) is open. |

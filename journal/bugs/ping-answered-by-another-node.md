@@ -1,6 +1,6 @@
 # Behind a balancer, a client waited for minutes on a hung node
 
-State: fixed for reads
+State: fixed
 
 Cost: a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node. Behind a balancer, a slow read may run on two nodes.
 
@@ -17,6 +17,7 @@ Counting only the same node's answer was the first idea. It would end every long
 From the client that looks just like a busy node. Python's `REPIN` never waits for memory, so it now moves on after the plain timeout, and a snapshot keeps its pin.
 
 **The second fix.** The client need not tell the two apart. Once another node answers at the address, it gets a copy of the read, and the first reply wins. A copy that fails is forgotten, so a busy node is still
-waited for. A command that changes something, such as `checkpoint`, gets no copy, and can still wait out its limit.
+waited for. A second `checkpoint` does no harm, so it gets a copy too. A change that is sent with `execute` now [ends by its deadline](execute-has-no-deadline.md), after 9 s and not 174.
+`step_down` must not be copied, and a handover may take 22 s. So it ends after 31 s, as it does at any silent node.
 
 **Tests.** `tests/e2e/python_client/test_balancer.py`, `ClientTest.AnotherNodesAnswerCountsOnlyIfItListsTheSilentOne` and `ClientTest.AnotherNodeBehindABalancerAnswersACopyOfASilentRead`.

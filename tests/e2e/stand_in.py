@@ -15,7 +15,7 @@ class Relay(socketserver.StreamRequestHandler):
     def handle(self):
         while header := self.rfile.readline():
             words = [self.read_word() for _ in range(int(header[1:]))]
-            if b"TOKEN" in words or words[0] in (b"INCR", b"GETAT", b"CONFIG", b"REPIN"):
+            if b"TOKEN" in words or words[0] in (b"WITHDEADLINE", b"GETAT", b"CONFIG", b"REPIN"):
                 self.server.copies.append(words)
                 reply = self.server.script(words)
             elif words[0] == b"NODES":

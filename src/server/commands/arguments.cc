@@ -132,7 +132,7 @@ Error Arguments::Unexpected() const {
 }
 
 Result<Ending> ParseEnding(const Request& request, size_t least, size_t most) {
-  Ending ending{request.size()};
+  Ending ending{request.size(), request.not_after()};
   if (Arguments last(request, ending.words - 2);
       ending.words >= least + 2 && last.Take("notafter")) {
     ASSIGN_OR_RETURN(ending.not_after, last.Stamp());
@@ -140,6 +140,12 @@ Result<Ending> ParseEnding(const Request& request, size_t least, size_t most) {
   }
   if (ending.words > most) return WrongArity(absl::AsciiStrToLower(std::string(request[0])));
   return ending;
+}
+
+void UnwrapDeadline(Request& request) {
+  if (request.not_after() || !IsWord(request[0], "withdeadline")) return;
+  const Result<Ending> ending = ParseEnding(request, 2, request.size());
+  if (const NotAfter ts = ending.ok() ? ending->not_after : std::nullopt) request.Unwrap(*ts);
 }
 
 Result<RangeQuery> ParseRange(const Request& request, bool paged) {

@@ -59,8 +59,10 @@ struct Ending {
   size_t words = 0;  // Before it.
   NotAfter not_after;
 };
-// Fails if over `most` words come before it.
+// Fails if over `most` words come before it. Without one, the request's deadline counts.
 Result<Ending> ParseEnding(const Request& request, size_t least, size_t most);
+// Unwraps `WITHDEADLINE command [argument ...] NOTAFTER ts`, and leaves any other request alone.
+void UnwrapDeadline(Request& request);
 
 // RANGE's options from the third word on. Without `paged`, only its bounds.
 Result<RangeQuery> ParseRange(const Request& request, bool paged);

@@ -31,6 +31,7 @@ struct Multi {
 struct Watches {
   std::map<std::string, Timestamp, std::less<>> since;
   size_t bytes = 0;
+  int64_t commands = 0;
   bool failed = false;  // A WATCH was refused, so EXEC acts as if its keys had changed.
 };
 

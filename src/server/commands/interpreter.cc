@@ -59,6 +59,7 @@ size_t Interpreter::bytes() const {
 }
 
 bool Interpreter::TryRun(Request& request, IsStale is_stale) {
+  UnwrapDeadline(request);
   const Result<const CommandSpec*> admitted = Admit(request, is_stale);
   const bool allowed = admitted.ok() && !client_.needs_login();
   if (allowed && TryOverlap(**admitted, request)) return true;
@@ -107,7 +108,13 @@ void Interpreter::RunAlone(const Result<const CommandSpec*>& admitted, Request& 
 Result<const CommandSpec*> Interpreter::Admit(const Request& request, IsStale is_stale) const {
   if (request.oversized()) return Oversized();
   if (request.skipped()) return client_.service.memory.Refusal();
+  if (IsWord(request[0], "withdeadline")) {
+    return Invalid("WITHDEADLINE takes another command, and then NOTAFTER and a timestamp");
+  }
   ASSIGN_OR_RETURN(const CommandSpec* spec, Recognize(request));
+  if (request.not_after() && (client_.multi || spec->Has(kSkipsQueue))) {
+    return Invalid("a transaction takes no deadline: use COMMIT");
+  }
   if (client_.wants_other_database && spec->uses_data()) {
     return Invalid(
         "this connection asked for a database other than 0, which is the only one; "
@@ -243,6 +250,7 @@ void Interpreter::AddReplies() {
 void Interpreter::BeginWrite(const CommandSpec& spec, Request& request) {
   Result<Write> write = std::get<Planner>(spec.handler)(request);
   if (write.ok()) {
+    if (!write->commit.not_after) write->commit.not_after = request.not_after();
     AddWrite(spec, request, std::move(write->commit), write->answer, request.bytes());
   } else {
     AddWrite(spec, request, write.error(), Answer::kTimestamp, request.bytes());

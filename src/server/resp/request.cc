@@ -44,6 +44,12 @@ void Request::Skip(bool oversized) {
   oversized_ = oversized;
 }
 
+void Request::Unwrap(Timestamp not_after) {
+  spans_.resize(size() - 2);
+  spans_.erase(spans_.begin());
+  not_after_ = not_after;
+}
+
 void Request::Clear() {
   if (spans_.size() > kKeptSpans) {
     *this = {};
@@ -54,6 +60,7 @@ void Request::Clear() {
   shared_.resize(0);
   own_.clear();
   bytes_ = 0;
+  not_after_.reset();
   skipped_ = oversized_ = false;
 }
 

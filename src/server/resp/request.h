@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,11 +29,15 @@ class Request {
   // It has at most its first word, and must be refused: for its size, or else for lack of room.
   bool skipped() const { return skipped_; }
   bool oversized() const { return oversized_; }
+  // The deadline that it came wrapped in.
+  std::optional<Timestamp> not_after() const { return not_after_; }
 
   // Starts an argument, which calls to Append then fill.
   void Begin(size_t size);
   void Append(std::string_view part);
   void Skip(bool oversized);
+  // Leaves only the words inside `WITHDEADLINE ... NOTAFTER ts`.
+  void Unwrap(Timestamp not_after);
   void Clear();
 
  private:
@@ -49,6 +54,7 @@ class Request {
   absl::InlinedVector<char, 64> shared_;
   std::vector<std::shared_ptr<std::string>> own_;
   size_t bytes_ = 0;
+  std::optional<Timestamp> not_after_;
   bool skipped_ = false;
   bool oversized_ = false;
 };

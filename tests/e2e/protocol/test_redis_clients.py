@@ -111,6 +111,18 @@ def test_the_name_requires_a_watch_of_each_transaction(port, connect, key):
     assert wire.pipeline(("CLIENT", "SETNAME", "other"), *transaction)[-1] == [3]
 
 
+@pytest.mark.parametrize("write", ["SET", "INCRBY"])
+def test_the_name_can_require_several_watches(port, connect, key, write):
+    wire, transaction = connect(port), [["MULTI"], (write, key, 1), ["EXEC"]]
+    first, second = ("WATCH", key), ("WATCH", "other")
+    assert wire("CLIENT", "SETNAME", "checkout:require-watch=2") == "OK"
+    assert wire.pipeline(second, *transaction)[-1].word == "UNKNOWN"
+    assert wire("GET", key) is None
+    assert wire.pipeline(first, second, *transaction, ("GET", key))[-1] == b"1"
+    assert wire("CLIENT", "SETNAME", "require-watch=two") == "OK"
+    assert wire.pipeline(first, second, *transaction)[-1].word == "UNKNOWN"
+
+
 def test_a_transaction_that_is_sent_again_is_not_said_to_have_failed(port, connect, key):
     name = ("CLIENT", "SETNAME", "require-watch")
     transaction = [["MULTI"], ("SET", key, 9), ["EXEC"]]

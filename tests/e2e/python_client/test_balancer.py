@@ -67,7 +67,7 @@ def test_a_busy_node_is_waited_for_while_the_others_list_it():
             assert db.get("k").value == b"v"
 
 
-def ends_though_only_the_balancer_loses_the_node(cluster, request):
+def ends_though_only_the_balancer_loses_the_node(cluster, request, seconds=20):
     leader, follower = cluster.leader(), cluster.follower()
     pin, _ = leader.call("PIN", "LATEST", 600)
     with (
@@ -78,7 +78,7 @@ def ends_though_only_the_balancer_loses_the_node(cluster, request):
         db.get("k")
         front.cut_off, front.target = follower.address, leader.address
         sent = thread.submit(request, db, pin)
-        ended = bool(wait([sent], 20).done)
+        ended = bool(wait([sent], seconds).done)
         front.healed.set()
         sent.result()
     return ended
@@ -92,6 +92,12 @@ def test_a_pin_is_renewed_though_the_balancer_loses_a_live_node(start_cluster):
 
 def test_a_read_moves_on_though_the_balancer_loses_a_live_node(start_cluster):
     assert ends_though_only_the_balancer_loses_the_node(start_cluster(2), lambda db, _: db.get("k"))
+
+
+def test_a_checkpoint_moves_on_though_the_balancer_loses_a_live_node(start_cluster):
+    assert ends_though_only_the_balancer_loses_the_node(
+        start_cluster(2), lambda db, _: db.checkpoint(), PATIENCE
+    )
 
 
 def test_a_client_returns_to_the_balancer_if_it_cannot_reach_the_nodes():

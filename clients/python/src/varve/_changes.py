@@ -1,4 +1,4 @@
-"""Sends the commands that change a cluster, but are no writes and so have no receipt."""
+"""Sends the commands that change a cluster, but have no token and so no receipt."""
 
 import re
 import time
@@ -12,8 +12,23 @@ from ._router import Router
 from .values import Word
 
 # How a node of release 0.3.0, which a rolling upgrade may have left, refuses such a deadline.
-_NO_DEADLINES = re.compile("notafter|number of arguments|slowlog", re.IGNORECASE)
+_NO_DEADLINES = re.compile("notafter|withdeadline|number of arguments|slowlog", re.IGNORECASE)
 _RENEWALS_PER_LIFETIME = 3
+_CHANGES = frozenset(
+    {"PUT", "INSERT", "UPDATE", "DELETE", "COMMIT"}
+    | {"SET", "SETNX", "MSET", "MSETNX", "DEL", "UNLINK", "GETDEL", "DELIFEQ"}
+    | {"INCR", "INCRBY", "DECR", "DECRBY"}
+    | {"PIN", "REPIN", "UNPIN", "STEPDOWN", "UPGRADE"}
+)
+
+
+def is_change(name: str, arguments: Sequence[Word]) -> bool:
+    """Whether the command of that upper-case name may change the cluster."""
+    if name == "CONFIG":
+        return any(
+            isinstance(w, str | bytes) and w.upper() in ("SET", b"SET") for w in arguments[:1]
+        )
+    return name in _CHANGES
 
 
 def change(
@@ -42,12 +57,18 @@ class TimedChange:
         self._patience = patience
         self._deadlines = Deadlines()
 
-    def send(self, *words: Word, repeatable: bool = True, extra_seconds: float = 0) -> Any:
-        """If it is `repeatable` and succeeds, an earlier copy may still be on its way."""
+    def send(
+        self, *words: Word, repeatable: bool = True, extra_seconds: float = 0, wrapped: bool = False
+    ) -> Any:
+        """If it is `repeatable` and succeeds, an earlier copy may still be on its way.
+
+        A command that may not end in NOTAFTER must be `wrapped`.
+        """
+        timed_words = ("WITHDEADLINE", *words) if wrapped else words
         attempts = Attempts(self._patience, repeatable=repeatable, deadlines=self._deadlines)
         try:
             with self._deadlines.holding_interrupts():
-                return change(self._router, words, attempts, extra_seconds)
+                return change(self._router, timed_words, attempts, extra_seconds)
         except errors.VarveError as error:
             with self._deadlines.holding_interrupts():
                 self._deadlines.outwait()

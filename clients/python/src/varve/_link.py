@@ -19,8 +19,11 @@ from .values import Word, parse_info, parse_nodes
 
 # How much of the timeout passes before a silent node is asked whether it still runs.
 _SHARE_BEFORE_PING = 2 / 3
-# These change nothing, so two nodes may work on one at once.
-_READS = ("GETAT", "RANGE", "HISTORY", "DIGEST", "NOW", "PINS", "NODES", "INFO")
+# A second copy of one of these does no harm, so two nodes may work on it at once.
+_COPYABLE = frozenset(
+    {"GETAT", "RANGE", "HISTORY", "DIGEST", "NOW", "PINS", "NODES", "INFO", "CHECKPOINT"}
+    | {"GET", "MGET", "EXISTS", "STRLEN", "GETRANGE", "TYPE", "PING", "ECHO", "TIME"}
+)
 _COPY_POLL_SECONDS = 0.05
 
 Limit = Callable[[], float]  # Gives the seconds that are left.
@@ -181,7 +184,7 @@ class Link:
         timeout = self._access.timeout
         end = time.monotonic() + timeout + seconds
         greeting_seconds = timeout * (1 - _SHARE_BEFORE_PING)
-        may_copy = words[0] in _READS
+        may_copy = words[0] in _COPYABLE
         with contextlib.ExitStack() as on_failure, contextlib.closing(_Copy()) as copy:
             on_failure.callback(connection.disconnect)
             try:

@@ -27,14 +27,19 @@ def write(router: Router, words: list[Word], token: Data | None, patience: float
         return _send_copies(router, words, token, patience, deadlines)
 
 
+def transfer_seconds(words: list[Word]) -> float:
+    """How much longer a node may take over a write, for its size."""
+    size = sum(len(word) for word in words if isinstance(word, bytes | str))
+    return (size >> 20) * _SECONDS_PER_MIB
+
+
 def _send_copies(
     router: Router, words: list[Word], token: Data | None, patience: float, deadlines: Deadlines
 ) -> int:
     own_token = token is None
     token = secrets.token_hex(16) if token is None else token
     words = [*words, "TOKEN", token]
-    size = sum(len(word) for word in words if isinstance(word, bytes | str))
-    extra_seconds = (size >> 20) * _SECONDS_PER_MIB
+    extra_seconds = transfer_seconds(words)
     # The caller's token may be from an earlier call, which then began up to 60 s ago.
     budget = _DELIVERY_SECONDS + (_RESENDING_SECONDS if own_token else 0)
     seconds = min(patience, _LONGEST_PATIENCE_SECONDS, budget - _LAST_COPY_SECONDS)

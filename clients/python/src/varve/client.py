@@ -6,10 +6,12 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
+from ._changes import is_change
 from ._connection import Access
 from ._paging import PageQuery, parse_rows
 from ._router import LONGEST_READ_SECONDS, Router
 from ._session import Session
+from ._writer import transfer_seconds
 from .ops import Op
 from .snapshot import Snapshot
 from .values import (
@@ -208,13 +210,18 @@ class Client:
 
     def execute(self, command: Data, *arguments: Word) -> Any:
         """The raw reply to any other command. It has no token, so a copy in doubt is the last."""
-        # redis-py splits a command at its spaces.
-        name = os.fsdecode(command)
-        if _STATEFUL.intersection(name.upper().split()[:1]):
+        # As in redis-py, a command is split at its spaces.
+        first, *rest = os.fsencode(command).split() or [b""]
+        name = first.decode(errors="replace").upper()
+        words: list[Word] = [name, *rest, *arguments]
+        if name in _STATEFUL:
             raise ValueError(f"{name} needs a connection of its own: use redis.Redis for it")
-        reply = self._session.change(
-            [command, *arguments], repeatable=False, busy_seconds=LONGEST_READ_SECONDS
-        )
+        if is_change(name, words[1:]):
+            seconds = _HANDOVER_SECONDS if name == "STEPDOWN" else transfer_seconds(words)
+            timed = self._session.timed()
+            reply = timed.send(*words, repeatable=False, extra_seconds=seconds, wrapped=True)
+        else:
+            reply = self._session.change(words, repeatable=False, busy_seconds=LONGEST_READ_SECONDS)
         self._session.seen.reach_present()
         return reply
 

@@ -42,6 +42,7 @@ Task<Status> RunWatch(Call call) {
     watches.bytes += key.size() + kWatchOverheadBytes;
     watches.since.emplace(std::move(key), now);
   }
+  ++watches.commands;
   call.reply.Ok();
   co_return kOk;
 }

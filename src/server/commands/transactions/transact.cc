@@ -253,6 +253,7 @@ Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
 Task<Result<Receipt>> Attempts::Submit(Commit commit) {
   if (commit.ops.empty()) co_return Receipt{};
   if (client_.session.abandoned()) co_return GivenUp();
+  if (!steps_.empty()) commit.not_after = steps_.front().request.not_after();
   const Instant began = Now();
   const size_t bytes = ValueBytes(commit);
   const Duration grace = 1s * static_cast<int64_t>(bytes / kSlowBytesPerSecond);
@@ -261,17 +262,27 @@ Task<Result<Receipt>> Attempts::Submit(Commit commit) {
   co_return verdict;
 }
 
+// One for a name that ends in `require-watch`, N for `require-watch=N`, and otherwise none.
+int64_t RequiredWatches(std::string_view name) {
+  const size_t sign = name.rfind('=');
+  if (sign != std::string_view::npos && name.substr(0, sign).ends_with("require-watch")) {
+    // A mistyped number must not switch the check off.
+    return ParseInteger(name.substr(sign + 1)).value_or(INT64_MAX);
+  }
+  return name.ends_with("require-watch") ? 1 : 0;
+}
+
 }  // namespace
 
 // Some libraries reconnect by themselves, and send a transaction without its WATCH. They do send
 // the connection's name again, so a program can say there that it always watches.
 bool HasLostWatch(const Client& client, const Watches& watches) {
-  return !watches.failed && watches.since.empty() && client.name.ends_with("require-watch");
+  return !watches.failed && watches.commands < RequiredWatches(client.name);
 }
 
 bool RequiresMulti(const Client& client) {
   return client.name.ends_with("require-multi") ||
-         client.name.ends_with("require-multi:require-watch");
+         client.name.find("require-multi:require-watch") != std::string::npos;
 }
 
 Error LostPartOfTransaction(std::string_view command) {
