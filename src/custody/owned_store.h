@@ -63,6 +63,7 @@ class OwnedStore : public Store {
   bool may_misplace() const override { return store_.may_misplace(); }
   std::optional<Timestamp> date() const override { return store_.date(); }
   bool has_exact_date() const override { return store_.has_exact_date(); }
+  bool may_round_dates_up() const override { return store_.may_round_dates_up(); }
   Refusal TakeRefusal() override { return store_.TakeRefusal(); }
   Task<Status> CheckServer() override { return store_.CheckServer(); }
   Task<Status> CheckWhole() override { return store_.CheckWhole(); }

@@ -64,6 +64,7 @@ class Backend {
   virtual bool may_misplace() const { return false; }
   virtual std::optional<Timestamp> date() const = 0;
   virtual bool has_exact_date() const { return false; }
+  virtual bool may_round_dates_up() const { return false; }
   virtual Refusal TakeRefusal() { return Refusal::kNone; }
   virtual void CheckServer(Reply<Done> reply) { reply(kOk); }
   virtual void CheckWhole(Reply<Done> reply) { reply(kOk); }

@@ -87,6 +87,7 @@ class BackedStore : public Store {
   bool may_misplace() const override { return backend_->may_misplace(); }
   std::optional<Timestamp> date() const override { return backend_->date(); }
   bool has_exact_date() const override { return backend_->has_exact_date(); }
+  bool may_round_dates_up() const override { return backend_->may_round_dates_up(); }
   Refusal TakeRefusal() override { return backend_->TakeRefusal(); }
   Task<Status> CheckWhole() override {
     co_return co_await Send<Done>(std::nullopt, /*hedged=*/false, &Backend::CheckWhole);

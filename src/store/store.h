@@ -139,6 +139,8 @@ class Store {
   virtual std::optional<Timestamp> date() const { return std::nullopt; }
   // Whether that date is early only by the delay of its reading, and not cut to whole seconds.
   virtual bool has_exact_date() const { return false; }
+  // Whether its dates, listed ones too, may also be up to a second late. Amazon's are.
+  virtual bool may_round_dates_up() const { return false; }
 
   // The gravest refusal that a request has met since the last call.
   virtual Refusal TakeRefusal() { return Refusal::kNone; }

@@ -270,6 +270,7 @@ class S3Backend : public Backend {
   }
   StoreLine client_line() const override { return pieces_.front().line().Read(); }
   bool may_misplace() const override { return MayBeMinio(server_kind()); }
+  bool may_round_dates_up() const override { return server_kind() == ServerKind::kAmazon; }
   std::optional<Timestamp> date() const override { return clock_.Read(); }
   Refusal TakeRefusal() override {
     Refusal gravest = Refusal::kNone;
