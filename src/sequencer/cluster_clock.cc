@@ -18,8 +18,6 @@ namespace {
 constexpr Duration kLatelyHeard = 1s;
 // No date is settled meanwhile, but without the listing some would be refused for good.
 constexpr Duration kListingPatience = 1min;
-// A leader that closes no batch for this long is paused, or its store is stalled.
-constexpr Duration kLongestSilence = 1s;
 constexpr Duration kWarningInterval = 1min;
 
 Duration Resolution(const Store& store) { return store.has_exact_date() ? kClockGrain : 1s; }
@@ -70,8 +68,7 @@ ClusterClock::ClusterClock(Store& store, const View& view)
       stamped_(last_),
       dater_(Read(), followed_at_, Resolution(store)),
       readings_(view.dated_ts, WallReading::Take()),
-      span_from_(Next()),
-      ran_until_(view.applied.steady()) {
+      span_from_(Next()) {
   // An empty span, which is logged at once. So the time with no leader is known to hold no commits,
   // however soon this one dies.
   OnConfirmed(view.applied, /*last=*/false);
@@ -186,11 +183,9 @@ void ClusterClock::HearNodes(const std::vector<NodeClock>& nodes) {
 std::optional<Stamping> ClusterClock::Stamp(const std::vector<Verdict>& verdicts) {
   const WallReading wall = WallReading::Take();
   last_ = std::max(At(wall.at), last_ + 1us);
-  ran_until_ = last_ - origin_.gained;
   const auto commit = std::ranges::find_if(
       verdicts, [this](const Verdict& verdict) { return verdict.receipt.ts > stamped_; });
   stamped_ = last_;
-  ran_a_batch_ = true;
   return readings_.Close(commit == verdicts.end() ? last_ : commit->receipt.ts, last_, wall);
 }
 
@@ -200,15 +195,6 @@ void ClusterClock::OnConfirmed(ClusterTime closed, bool last) {
   const WallReading wall = WallReading::Take();
   readings_.HearStore(date, Resolution(store_), wall);
   if (last) readings_.Confirm(wall);
-}
-
-std::optional<TimeSpan> ClusterClock::TakeStandstill() {
-  const Timestamp now = Read().steady();
-  const Timestamp from = ran_until_ + (ran_a_batch_ ? kLongestSilence : 0s);
-  if (now <= from) return std::nullopt;
-  ran_until_ = now;
-  ran_a_batch_ = false;
-  return TimeSpan{from, now};
 }
 
 void ClusterClock::OnFrozen() {

@@ -33,8 +33,6 @@ class ClusterClock {
   std::vector<LateConfirmation> TakeLateConfirmations() {
     return readings_.TakeLateConfirmations();
   }
-  // The steady time since the last batch or call, if no leader has been writing the log in it.
-  std::optional<TimeSpan> TakeStandstill();
   // The machine is known to have been frozen for long.
   void OnFrozen();
 
@@ -68,9 +66,6 @@ class ClusterClock {
   // How far it began behind this node's wall clock. To make that up at once is no leap.
   Duration began_behind_{};
   Timestamp frozen_ts_;
-  // The steady time of the last batch or standstill, and whether it was this leader's batch.
-  Timestamp ran_until_;
-  bool ran_a_batch_ = false;
   Instant warned_at_ = kLongAgo;
   TaskScope listing_;
 };

@@ -10,6 +10,10 @@
 namespace varve {
 namespace {
 
+// A leader that closes no batch for this long has been paused, or its store stalled, since the
+// last.
+constexpr Duration kLongestSilence = 1s;
+
 void DropExpired(ClusterTime now, ClusterState& state) {
   std::erase_if(state.pins, [&](const Pin& pin) { return pin.steady_expiry <= now.steady(); });
 }
@@ -20,6 +24,24 @@ Duration WithStandstills(Duration time, ClusterTime now, const ClusterState& sta
     if (now.steady() - time < standstill.until) time += standstill.until - standstill.from;
   }
   return time;
+}
+
+void Discount(TimeSpan standstill, ClusterState& state) {
+  for (Pin& pin : state.pins) {
+    if (pin.steady_expiry <= standstill.from) continue;
+    pin.steady_expiry = pin.steady_expiry + (standstill.until - standstill.from);
+  }
+  std::vector<TimeSpan>& all = state.standstills;
+  if (!all.empty() && all.back().until >= standstill.from) {
+    all.back().until = std::max(all.back().until, standstill.until);
+    return;
+  }
+  if (all.size() == kMostStandstills) {
+    // The oldest moves up to the next, which can only keep history for longer.
+    all[1].from = all[1].from - (all[0].until - all[0].from);
+    all.erase(all.begin());
+  }
+  all.push_back(standstill);
 }
 
 }  // namespace
@@ -73,24 +95,18 @@ void BeginReign(Reign reign, Timestamp now, ClusterState& state) {
   if (lost.until >= reign.after_ts) lost.until = now;
 }
 
-bool Discount(std::optional<TimeSpan> standstill, ClusterState& state) {
-  if (!standstill) return false;
-  for (Pin& pin : state.pins) {
-    if (pin.steady_expiry <= standstill->from) continue;
-    pin.steady_expiry = pin.steady_expiry + (standstill->until - standstill->from);
-  }
-  std::vector<TimeSpan>& all = state.standstills;
-  if (!all.empty() && all.back().until >= standstill->from) {
-    all.back().until = std::max(all.back().until, standstill->until);
-    return true;
-  }
-  if (all.size() == kMostStandstills) {
-    // The oldest moves up to the next, which can only keep history for longer.
-    all[1].from = all[1].from - (all[0].until - all[0].from);
-    all.erase(all.begin());
-  }
-  all.push_back(*standstill);
+bool StandstillWatch::DiscountUntil(ClusterTime now, ClusterState& state) {
+  if (now.steady() <= ran_until_ + (ran_a_batch_ ? kLongestSilence : 0s)) return false;
+  Discount({std::exchange(ran_until_, now.steady()), now.steady()}, state);
+  ran_a_batch_ = false;
   return true;
+}
+
+bool StandstillWatch::OnBatchClosed(ClusterTime now, ClusterState& state) {
+  const bool changed = DiscountUntil(now, state);
+  ran_until_ = now.steady();
+  ran_a_batch_ = true;
+  return changed;
 }
 
 void AdvanceHorizons(ClusterTime now, ClusterState& state) {

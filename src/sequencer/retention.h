@@ -15,8 +15,21 @@ Status Apply(const RemovePin& command, ClusterTime now, ClusterState& state);
 // Notes a new leader. A restored cluster's first one ends the history that it lacks.
 void BeginReign(Reign reign, Timestamp now, ClusterState& state);
 
-// Keeps this steady time from counting against any pin or history. True if there is any.
-bool Discount(std::optional<TimeSpan> standstill, ClusterState& state);
+// Keeps time in which no leader wrote the log from counting against any pin or history. It reads no
+// clock, or a pause could fall between its reading and the one by which things expire.
+class StandstillWatch {
+ public:
+  explicit StandstillWatch(ClusterTime last_batch) : ran_until_(last_batch.steady()) {}
+
+  // Call one of these before anything expires by `now`. True if the state has changed.
+  bool DiscountUntil(ClusterTime now, ClusterState& state);
+  bool OnBatchClosed(ClusterTime now, ClusterState& state);
+
+ private:
+  // The steady time of the last batch or standstill, and whether it was this leader's batch.
+  Timestamp ran_until_;
+  bool ran_a_batch_ = false;
+};
 
 // Drops expired pins, and moves the horizons as far as retention and pins allow.
 void AdvanceHorizons(ClusterTime now, ClusterState& state);

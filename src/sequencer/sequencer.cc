@@ -198,7 +198,7 @@ Result<Receipt> Sequencer::Administer(const Command& command) {
   }
 
   state_changed_ = true;
-  Discount(clock_.TakeStandstill(), state_);
+  standstills_.DiscountUntil(now, state_);
   if (const auto* add = std::get_if<AddPin>(&command)) {
     RETURN_IF_ERROR(Apply(*add, now, state_));
     receipt.number = state_.pins.back().id;
@@ -325,11 +325,11 @@ Duration Sequencer::horizon_interval() const {
 void Sequencer::Seal() {
   sealed_at_ = Now();
   record_wanted_ = false;
-  state_changed_ |= Discount(clock_.TakeStandstill(), state_);
   open_.stamping = clock_.Stamp(open_.verdicts);
   open_.confirmed_late = clock_.TakeLateConfirmations();
   FollowWallClocks();
   open_.closed = clock_.Next();
+  state_changed_ |= standstills_.OnBatchClosed(open_.closed, state_);
   open_.dated_ts = state_.timeline.dated_ts();
   const Instant closed_at = Now();
   if (state_.store_full != reserve_.full()) {

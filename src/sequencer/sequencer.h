@@ -16,6 +16,7 @@
 #include "sequencer/judge.h"
 #include "sequencer/lost_time.h"
 #include "sequencer/reserve.h"
+#include "sequencer/retention.h"
 #include "sequencer/throttle.h"
 
 namespace varve {
@@ -114,6 +115,7 @@ class Sequencer {
 
   ClusterClock clock_;
   LostTime lost_time_;
+  StandstillWatch standstills_{views_.Load()->applied};
   ClusterState state_;  // As sequenced: ahead of the View's.
   bool state_changed_ = false;
   Judge judge_;

@@ -8,14 +8,14 @@ enum class Outage : uint8_t { kStore, kStoreWithDeputies, kEveryNode };
 
 class Standstill : public testing::TestWithParam<Outage> {
  protected:
-  void StandStill() {
+  void StandStill(Duration length = 1min, Duration then_run = 10s) {
     if (GetParam() == Outage::kEveryNode)
       std::ranges::for_each(cluster_.nodes(), &TestNode::Freeze);
     cluster_.store().SetStalled(GetParam() != Outage::kEveryNode);
-    cluster_.RunFor(1min);
+    cluster_.RunFor(length);
     cluster_.store().SetStalled(false);
     std::ranges::for_each(cluster_.nodes(), &TestNode::Thaw);
-    cluster_.RunFor(10s);
+    cluster_.RunFor(then_run);
   }
   Timestamp Overwrite() {
     cluster_.RunFor(5s);
@@ -47,6 +47,19 @@ TEST_P(Standstill, ExpiresNoPin) {
   cluster_.Pin(old, 20s);
   cluster_.Set("retention", 1s);
   StandStill();
+  ExpectKeptForAWhile(old);
+}
+
+TEST_P(Standstill, ThatRecursExpiresNoPin) {
+  const Timestamp old = Overwrite();
+  cluster_.Set("lease", 10s);
+  cluster_.Pin(old, 20s);
+  cluster_.Set("retention", 1s);
+  for (int i = 0; i < 25; ++i) {
+    std::ranges::for_each(cluster_.nodes(), &TestNode::Freeze);
+    StandStill(2s, /*then_run=*/100ms);
+  }
+  cluster_.RunFor(3s);
   ExpectKeptForAWhile(old);
 }
 
