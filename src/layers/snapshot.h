@@ -41,6 +41,8 @@ class Snapshot {
   // Charges for `overhead`, and for the values found since the last call. Get and TakeEntry
   // leave small values to their caller, which makes this call once it has a few.
   Status Charge(size_t overhead = 0) const;
+  // Counts values that an earlier try of the same read has found.
+  Status ChargeForKept(uint64_t bytes) const { return ChargeFor(bytes, ReadBudget::kCopies); }
 
   // The key's newest row, deletes included, without fetching a large value. A delete at or below
   // the horizon may be gone.

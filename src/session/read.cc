@@ -50,7 +50,7 @@ void Read::Open(Snapshot snapshot, ReadBudget::Reservation& room) {
   stage_ = Stage::kRunning;
   found.ts = snapshot.ts();
   room_ = &room;
-  fetched_bytes_ = 0;
+  fetched_bytes_ = keys_done_ = 0;
   snapshot_.emplace(std::move(snapshot)).ChargeTo(room);
   if (std::holds_alternative<OfKeys>(query)) BeginSearches(0);
 }
@@ -120,19 +120,40 @@ Task<Status> Read::Fetch(Refusal refusal, Executor& scans) {
   co_return kOk;
 }
 
+Entries Read::TakeProgress() {
+  if (own_room_) return {};  // It gives up that room, and its time has not begun.
+  found.entries.resize(keys_done_ - keys_done_ % Search::kGroupSize);
+  return {found.ts, std::exchange(found.entries, {})};
+}
+
+Status Read::ResumeProgress() {
+  Entries earlier = tripped_ ? std::exchange(tripped_->found, {}) : Entries{};
+  if (earlier.entries.empty() || earlier.ts != found.ts) return kOk;
+  found = std::move(earlier);
+  keys_done_ = found.entries.size();
+  for (const Entry& entry : found.entries) fetched_bytes_ += entry.value.size();
+  return snapshot().ChargeForKept(fetched_bytes_);
+}
+
 // Each search goes on from where it stopped, so no key is searched twice.
 Task<Status> Read::FetchKeys(ValueRange part) {
   CO_RETURN_IF_ERROR(ChargeForKeys());
+  CO_RETURN_IF_ERROR(ResumeProgress());
   found.entries.resize(keys.size());
   size_t most_gets = 0;
   const absl::Cleanup refund = [&] { room_->Refund(most_gets * ReadBudget::kLookupBytes); };
   TaskScope scope;
-  std::list<Future<Status>> gets;
+  struct Get {
+    size_t key;
+    Future<Status> outcome;
+  };
+  std::list<Get> gets;
   TurnMeter turn;
-  for (size_t next = 0; next < keys.size() || !gets.empty();) {
+  for (size_t next = keys_done_; next < keys.size() || !gets.empty();) {
     if (!gets.empty() &&
-        (next == keys.size() || gets.size() == kGetsInFlight || gets.front().ready())) {
-      CO_RETURN_IF_ERROR(co_await gets.front());
+        (next == keys.size() || gets.size() == kGetsInFlight || gets.front().outcome.ready())) {
+      keys_done_ = gets.front().key;
+      CO_RETURN_IF_ERROR(co_await gets.front().outcome);
       gets.pop_front();
       CO_RETURN_IF_ERROR(CheckSize(snapshot()));
       continue;
@@ -149,9 +170,10 @@ Task<Status> Read::FetchKeys(ValueRange part) {
       Task<Status> get = GetInto(entry, snapshot(), std::move(search), part, fetched_bytes_);
       // The last key needs no task beside this one.
       if (next == keys.size() && gets.empty()) {
+        keys_done_ = next - 1;
         CO_RETURN_IF_ERROR(co_await get);
       } else {
-        gets.push_back(Start(scope, std::move(get)));
+        gets.push_back({next - 1, Start(scope, std::move(get))});
       }
     }
     CO_RETURN_IF_ERROR(CheckSize(snapshot()));

@@ -62,6 +62,8 @@ class Read : public boost::intrusive::list_base_hook<> {
   struct Trip {
     Misses::Miss miss;
     Error damage;  // Its result, if no newer checkpoint exists.
+    // Its first keys. They are the same in any checkpoint, and it has no time to get them twice.
+    Entries found;
   };
 
   // Its turn begins anew after a wait for memory.
@@ -76,6 +78,9 @@ class Read : public boost::intrusive::list_base_hook<> {
   using Refusal = Snapshot::Refusal;
   Task<Status> Fetch(Refusal refusal, Executor& scans);
   Task<Status> FetchKeys(ValueRange part);
+  // The entries that a failed try has got, in whole groups. The next takes them up.
+  Entries TakeProgress();
+  Status ResumeProgress();
   void BeginSearches(size_t first_key);
   // Call it for each key in order. The search has gone as far as memory allows.
   Search& SearchFor(size_t key);
@@ -95,6 +100,7 @@ class Read : public boost::intrusive::list_base_hook<> {
   uint64_t number_ = 0;
   uint64_t writes_before_ = 0;
   uint64_t fetched_bytes_ = 0;  // Of the values of keys that this try has waited for, and got.
+  size_t keys_done_ = 0;        // No key before this one lacks its entry.
   ReadRequest request_;
   bool lone_ = false;    // Its client sends one read at a time.
   bool spared_ = false;  // It is not to be shed, even if its client keeps sending.

@@ -395,7 +395,8 @@ void ReadPipeline::EndTry(Read& read, Status status) {
     const CheckpointId id = tried.checkpoint->id();
     const bool missing = status.Is(ErrorCode::kNotFound);
     read.tripped_ = {missing ? tried.misses->Report(id) : Misses::Miss{.checkpoint = id},
-                     missing ? MissingFrom(store_, status.error().message) : status.error()};
+                     missing ? MissingFrom(store_, status.error().message) : status.error(),
+                     read.TakeProgress()};
     again = missing || !IsStranded(read, *gateway_.TakeView());
   }
   if (!again) return Finish(read, std::move(status));

@@ -51,6 +51,53 @@ TEST_F(StrandedNode, ThatLeadsJudgesAConditionalWriteWithoutWaitingForItsPickup)
   EXPECT_EQ(Outcome(node_.Submit(Write(OpKind::kInsert, "old", "again"))), "CONFLICT");
 }
 
+TEST(StrandedRead, KeepsWhatItHasFoundWhenItsTablesAreCollected) {
+  TestCluster cluster{{.settings = {.retention = 1h, .checkpoint_interval = 1h},
+                       .node = {.tuning = {.retire_patience = 10ms}, .cache_bytes = 1}}};
+  TestNode& node = cluster.follower();
+  std::vector<std::string> keys(4000);
+  Commit rows;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    keys[i] = std::to_string(i * 7919 % keys.size());
+    rows.ops.push_back({OpKind::kPut, keys[i], Bytes(keys[i] + std::string(200, '.'))});
+  }
+  const Timestamp ts = cluster.leader().Submit(rows)->ts;
+  cluster.Cycle();
+  const std::string table = cluster.store().Names("tables/").front();
+
+  // One get hangs near the end of the read, until there is no time to begin again.
+  StoreConditions& conditions = cluster.store().conditions();
+  conditions.least_latency = conditions.most_latency = 12ms;
+  TestClient client = node.Connect();
+  const auto get_all = [&](Session& session) { return session.Get(When::At(ts), keys); };
+  const WorldTime began = cluster.world().now();
+  ASSERT_TRUE(client.Call(get_all).get().ok());
+  const auto took = std::chrono::ceil<Duration>(cluster.world().now() - began);
+  ASSERT_GT(took, 1500ms);
+  auto read = client.Call(get_all);
+  const WorldTime resume_at = cluster.world().now() + 3s;
+  cluster.RunFor(took * 9 / 10);
+  SimStore::Trap hang(cluster.store(), {StoreOp::kGet, "tables/", node.name(), 1}, Fate::kHold);
+  conditions.least_latency = conditions.most_latency = 1ms;
+  while (cluster.store().Read(table)) {
+    ASSERT_LT(cluster.world().now(), resume_at) << "compaction replaces the table";
+    ASSERT_TRUE(cluster.leader().Submit(rows).ok());
+    cluster.Checkpoint();
+    cluster.RunFor(50ms);
+  }
+  cluster.RunFor(std::chrono::ceil<Duration>(resume_at - cluster.world().now()));
+  conditions.least_latency = conditions.most_latency = 12ms;
+  hang.Release();
+
+  const Result<Entries>& found = read.get();
+  EXPECT_GT(cluster.times_reached("read.object_missing"), 0);
+  ASSERT_TRUE(found.ok()) << found.error().message;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    ASSERT_EQ(found->entries[i].version, ts);
+    ASSERT_EQ(found->entries[i].value.view(), rows.ops[i].value.view());
+  }
+}
+
 // Its first read finds its table gone, and is tried again after the pickup.
 class PipelineOnAStrandedNode : public StrandedNode {
  protected:
