@@ -66,14 +66,11 @@ def test_up_makes_no_cluster_for_nodes_that_have_served_one(node, store, tmp_pat
 
 def test_a_note_that_a_slow_disk_gives_late_still_stops_the_node(node, store):
     varve("init", "--store", store)
-    handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
-    try:
-        with (node.cache_dir / "confirmed").open("rb") as note:
-            # Whoever else opens the file waits until it is closed here.
-            fcntl.fcntl(note, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-            node.start()
-    finally:
-        signal.signal(signal.SIGIO, handler)
+    with (node.cache_dir / "confirmed").open("rb") as note:
+        fcntl.fcntl(note, fcntl.F_SETSIG, signal.SIGURG)  # Unlike SIGIO, it is ignored.
+        # Whoever else opens the file waits until it is closed here.
+        fcntl.fcntl(note, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        node.start()
     expect_refusal(node)
 
 

@@ -1,40 +1,23 @@
 """The Python client in a parent and a forked child at once."""
 
 import contextlib
-import multiprocessing
 import socket
+import ssl
 import threading
+import time
 
 import pytest
 import varve
+from forks import FORK, child
 from harness import PATIENCE, wait_until
 from varve import ops
 from varve._sharers import Sharers
-
-FORK = multiprocessing.get_context("fork")
 
 
 @pytest.fixture
 def db(shared_cluster):
     with varve.connect(shared_cluster.nodes[0].address) as client:
         yield client
-
-
-@contextlib.contextmanager
-def child(work):
-    """Runs `work` in a forked process, which must end well."""
-    process = FORK.Process(target=work)
-    # On a busy machine xdist may run tests on a thread that `threading` did not start. Python 3.11
-    # ends a child of such a thread with code 1, however its work went.
-    forker = threading.Thread(target=process.start)
-    forker.start()
-    forker.join()
-    try:
-        yield
-        process.join(PATIENCE)
-        assert process.exitcode == 0
-    finally:
-        process.kill()
 
 
 def pinned(db):
@@ -172,4 +155,78 @@ def test_threads_that_fork_at_once_agree_on_who_shares_a_pin(monkeypatch):
 
 def test_a_child_needs_no_lock_that_was_held_at_the_fork(db):
     with db._session._router._lock, child(db.close):
+        pass
+
+
+def pin_of(db, snapshot):
+    return next((pin for pin in db.pins() if pin.ts == snapshot.ts), None)
+
+
+def test_a_pin_goes_with_a_child_that_outlasts_its_lingering(db, key, monkeypatch):
+    waits, all_left = [], Sharers.all_left
+
+    def briefly(sharers, seconds):
+        left = all_left(sharers, min(seconds, 0.1))
+        waits.append(seconds)
+        return left
+
+    monkeypatch.setattr(Sharers, "all_left", briefly)
+    done = FORK.Event()
+    snapshot = db.snapshot(db.put(key, ""), pin_seconds=3600)
+    with child(done.wait):
+        snapshot.close()
+        db.repin(pin_of(db, snapshot).id, 3600)  # As a child that reads it does.
+        wait_until(lambda: any(waits))
+        done.set()
+    wait_until(lambda: not pin_of(db, snapshot), "the pin to go")
+
+
+def test_a_pin_that_has_been_replaced_is_shared_too(db, key, monkeypatch):
+    done = FORK.Event()
+    snapshot = db.snapshot(db.put(key, ""))
+    [renewal] = snapshot._renewals
+    monkeypatch.setattr(renewal._surely_alive, "over", lambda: True)
+    db.unpin(renewal.pin.id)  # As if it had lapsed.
+    renewal._renew()
+    with child(done.wait):
+        snapshot.close()
+        assert pin_of(db, snapshot)
+        done.set()
+
+
+def test_a_child_does_not_undo_an_operators_unpin(db, key, caplog):
+    seen = FORK.Event()
+
+    def come_late():
+        seen.wait()
+        snapshot.get(key)
+        wait_until(lambda: "lost its pin" in caplog.text or pin_of(db, snapshot))
+        assert not pin_of(db, snapshot)
+
+    with db.snapshot(db.put(key, "")) as snapshot, child(come_late):
+        db.unpin(pin_of(db, snapshot).id)
+        wait_until(lambda: f"{snapshot.ts} has lost its pin" in caplog.text)
+        seen.set()
+
+
+def test_a_fork_waits_for_a_thread_that_is_inside_openssl(node, monkeypatch):
+    entered, left = threading.Event(), threading.Event()
+
+    def load_slowly(**_):
+        entered.set()
+        time.sleep(1)
+        left.set()
+        raise ssl.SSLError("enough")
+
+    def connect():
+        with contextlib.suppress(varve.UnreachableError):
+            varve.connect(node.address, tls=True)
+
+    def check():
+        assert left.is_set()
+
+    monkeypatch.setattr(ssl, "create_default_context", load_slowly)
+    threading.Thread(target=connect).start()
+    assert entered.wait(PATIENCE)
+    with child(check):
         pass

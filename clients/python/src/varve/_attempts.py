@@ -12,6 +12,7 @@ class Attempts:
 
     A copy that follows one in doubt must also have arrived within `delivery_seconds`. So must every
     copy of a request that is `resumed` from an earlier call. A write has `deadlines`.
+    With `silence_seconds`, a silent node is left after that long, if the timeout is longer.
     """
 
     def __init__(
@@ -22,6 +23,7 @@ class Attempts:
         delivery_seconds: float = math.inf,
         resumed: bool = False,
         deadlines: Deadlines | None = None,
+        silence_seconds: float = 0,
     ) -> None:
         self.doubtful = False  # Whether some copy may take effect without having said so.
         self.deadlines = deadlines
@@ -29,6 +31,7 @@ class Attempts:
         self._repeatable = repeatable
         self._delivery_seconds = delivery_seconds
         self._resumed = resumed
+        self._silence_seconds = silence_seconds
         self.restart()
 
     def restart(self) -> None:
@@ -42,7 +45,9 @@ class Attempts:
         return self._seconds - self._elapsed()
 
     def delivery_limit(self) -> Limit | None:
-        if self.doubtful or self._resumed:
+        if self._silence_seconds:
+            return lambda: self._silence_seconds
+        if self.deadlines and (self.doubtful or self._resumed):
             return lambda: self._delivery_seconds - self._elapsed()
         return None
 

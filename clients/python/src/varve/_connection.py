@@ -4,7 +4,6 @@ import math
 import os
 import selectors
 import socket
-import ssl
 import struct
 import sys
 from dataclasses import dataclass, field
@@ -14,6 +13,7 @@ import redis
 
 from ._forks import in_child
 from ._login import log_in
+from ._sockets import is_ready, secure
 
 _NO_LINGER = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
 # Whatever the timeout, the kernel gives up bytes that go unacknowledged for this long, plus a large
@@ -72,13 +72,15 @@ class Connection(redis.Connection):
 
     def await_departure(self) -> None:
         """Waits until the kernel has put nearly all that was sent on the network."""
-        try:
-            with selectors.DefaultSelector() as selector:
-                selector.register(self._sock, selectors.EVENT_WRITE)
-                if not selector.select(self._sock.gettimeout()):
-                    raise redis.TimeoutError("the network takes no more of the request")
-        except OSError as error:
-            raise redis.ConnectionError(str(error)) from None
+        if not is_ready(self._sock, selectors.EVENT_WRITE, self._sock.gettimeout()):
+            raise redis.TimeoutError("the network takes no more of the request")
+
+    def has_input(self, seconds: float = 0) -> bool:
+        """Whether bytes or a close come in that time.
+
+        It reads nothing. `can_read` does, and drops that if a signal handler raises TimeoutError.
+        """
+        return is_ready(self._sock, selectors.EVENT_READ, seconds)
 
     def _connect(self) -> socket.socket:
         opened = socket.create_connection((self.host, self.port), self._greeting_seconds)
@@ -91,8 +93,7 @@ class Connection(redis.Connection):
             opened.setsockopt(socket.IPPROTO_TCP, _TCP_USER_TIMEOUT, milliseconds)
             opened.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, SLICE_BYTES)
         if self._access.tls:
-            context = ssl.create_default_context(cafile=self._access.tls_ca)
-            opened = context.wrap_socket(opened, server_hostname=self.host)
+            opened = secure(opened, self.host, self._access.tls_ca, self._greeting_seconds)
         # Only the last close of a socket resets it, so no child may keep one.
         in_child(opened, socket.socket.close)
         return opened

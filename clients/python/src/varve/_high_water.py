@@ -19,7 +19,8 @@ class HighWater:
 
     def reach(self, ts: int) -> int:
         with self._lock:
-            self._ts = max(self._ts, ts)
+            if ts > self._ts:  # A handler could run after a call of `max`.
+                self._ts = ts
         return ts
 
     def reach_present(self) -> None:
@@ -39,4 +40,4 @@ class HighWater:
         return self._ts
 
     def _make_lock(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # A signal handler may use the client too.

@@ -15,6 +15,7 @@ from ._clock import ClusterClock
 from ._connection import Access, Connection
 from ._login import ReferralError
 from ._packing import Deadline, pack
+from ._signals import raise_interrupt_behind
 from .values import Word, parse_info, parse_nodes
 
 # How much of the timeout passes before a silent node is asked whether it still runs.
@@ -65,15 +66,16 @@ class _Copy:
         """Whether `first` has something to read within `seconds`, and before this has its reply."""
         end = time.monotonic() + seconds
         while self.connection and time.monotonic() < end:
-            if first.can_read(_COPY_POLL_SECONDS):
+            if first.has_input(_COPY_POLL_SECONDS):
                 return True
             try:
-                if self.connection.can_read():
+                if self.connection.has_input():
                     self.replies.append(self.connection.read_response())
                     return False
-            except redis.RedisError:
+            except redis.RedisError as error:
                 self.close()
-        return bool(first.can_read(max(end - time.monotonic(), 0)))
+                raise_interrupt_behind(error)
+        return bool(first.has_input(max(end - time.monotonic(), 0)))
 
     def close(self) -> None:
         if self.connection:
@@ -107,7 +109,8 @@ class Link:
         with contextlib.suppress(IndexError):
             while not extra_seconds:
                 connection = self._idle.pop()
-                if is_own(connection) and _is_quiet(connection):
+                # The node may have closed it. A write that was sent on it would be in doubt.
+                if is_own(connection) and not connection.has_input():
                     return connection
                 connection.disconnect()
         greeting_seconds = greeting_seconds or self._access.timeout
@@ -258,6 +261,7 @@ class Link:
     def _translate(
         self, error: redis.RedisError, broken: type[errors.UnreachableError]
     ) -> errors.VarveError:
+        raise_interrupt_behind(error)
         if isinstance(error, redis.AuthenticationError):
             refused = errors.WrongPasswordError if self._access.password else errors.NoAuthError
             return refused(str(error))
@@ -271,11 +275,3 @@ class Link:
 def is_own(connection: Any) -> bool:
     """False for a connection that this process inherited by a fork."""
     return bool(connection.pid == os.getpid())
-
-
-def _is_quiet(connection: Any) -> bool:
-    """False if the node closed it while it was idle. A write sent on it would be in doubt."""
-    try:
-        return not connection.can_read()
-    except redis.RedisError:
-        return False

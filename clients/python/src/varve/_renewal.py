@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import mmap
 import os
 import threading
 from collections.abc import Callable
@@ -38,18 +39,20 @@ class Renewal:
     finds it gone takes one of its own, unless it cannot have lapsed: an operator's UNPIN is final.
     """
 
-    def __init__(self, session: Session, pin: Pin, sharers: Sharers, *, borrowed: bool) -> None:
+    def __init__(self, session: Session, pin: Pin, lender: "Renewal | None" = None) -> None:
+        """`lender` is the one that this process has inherited."""
         self.pin = pin
         self._session = session
-        self._borrowed = borrowed
-        self._own: Pin | None = None
+        self._borrowed = lender is not None
+        self._sharers: Sharers = lender._sharers if lender else Sharers()
+        # A byte that forks share. It is set once any process has seen an operator's UNPIN.
+        self._removed: mmap.mmap = lender._removed if lender else mmap.mmap(-1, 1)
         self._linger_seconds = min(pin.seconds_left, _LINGER_SECONDS)
-        self._surely_alive = Attempts(0 if borrowed else self._linger_seconds / 2)
+        self._surely_alive = Attempts(0 if lender else self._linger_seconds / 2)
         self._process = os.getpid()
         # Cheaper than `inherited`, but blind to a fork that Python was not told of.
         self.forked = False
         in_child(self, Renewal._note_fork)
-        self._sharers = sharers
         self._stopped = threading.Event()
         _start(self._run)
 
@@ -66,9 +69,7 @@ class Renewal:
         self.stop()
         if self.inherited():
             return
-        if self._own is not None:
-            _remove(self._session, self._own)
-        elif self._sharers.all_left(0):
+        if self._sharers.all_left(0):
             _remove(self._session, self.pin)
         else:
             with contextlib.suppress(VarveError, ValueError):
@@ -79,10 +80,13 @@ class Renewal:
         self.forked = True
 
     def _unpin_after_the_others(self) -> None:
-        if self._sharers.all_left(self._linger_seconds):
-            # The program may have closed its client by now.
-            with contextlib.closing(self._session.twin()) as session:
-                _remove(session, self.pin)
+        # The program may close its client meanwhile.
+        with contextlib.closing(self._session.twin()) as session:
+            while not self._sharers.all_left(self._linger_seconds):
+                with contextlib.suppress(VarveError):
+                    if all(Pin(*listed).id != self.pin.id for listed in session.call("PINS")):
+                        return
+            _remove(session, self.pin)
 
     def _run(self) -> None:
         interval = self._linger_seconds / _RENEWALS_PER_LIFETIME
@@ -103,13 +107,26 @@ class Renewal:
                 _log.exception("cannot renew a snapshot's pin; trying again")
 
     def _renew(self) -> None:
+        if self._removed[0]:
+            _remove(self._session, self.pin)  # It may have been taken before that was known.
+            raise NoPinError("an operator has removed it")
         since_asking = Attempts(self._linger_seconds / 2)
         try:
-            self._session.repin((self._own or self.pin).id, self.pin.seconds_left)
+            self._session.repin(self.pin.id, self.pin.seconds_left)
         except NoPinError:
-            if self._stopped.is_set() or not self._surely_alive.over():
-                raise
-            self._own = self._session.pin(self.pin.ts, self.pin.seconds_left)
             if self._stopped.is_set():
-                _remove(self._session, self._own)
+                raise
+            if not self._surely_alive.over():
+                self._removed[0] = 1
+                raise
+            self._replace()
         self._surely_alive = since_asking
+
+    def _replace(self) -> None:
+        self.pin = self._session.pin(self.pin.ts, self.pin.seconds_left)
+        if self._borrowed:  # Only its own later children will know the new pin.
+            self._borrowed = False
+            self._sharers.leave()
+            self._sharers = Sharers()
+        if self._stopped.is_set():
+            self.unpin()

@@ -101,7 +101,7 @@ class Router:
             link = self._current
             connection = None
             try:
-                limit = attempts.delivery_limit() if attempts.deadlines else None
+                limit = attempts.delivery_limit()
                 greeting_seconds = self._share(attempts, tried, limit)
                 self._refresh(link, greeting_seconds, limit)
                 connection = link.open(extra_seconds, greeting_seconds)
@@ -114,7 +114,7 @@ class Router:
                 if attempts.deadlines:
                     return attempts.deadlines.exchange(link, connection, words, limit)
                 if not busy_seconds:
-                    return link.exchange(connection, words)
+                    return link.exchange(connection, words, limit)
                 link.send(connection, words)
                 on_alive = _nothing if tried else attempts.restart
                 return link.await_reply(connection, words, busy_seconds, on_alive)
@@ -178,12 +178,12 @@ class Router:
     def close(self) -> None:
         with self._lock:
             self._closed = True
-            for link in self._links.values():
+            for link in list(self._links.values()):
                 link.close()
 
     def _make_lock(self) -> None:
         """It guards changes to the links. A child's may be held by a thread that it lacks."""
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # A signal handler may use the client too.
 
     def _share(self, attempts: Attempts, tried: set[Link], limit: Limit | None) -> float:
         """How long a new connection may take, so that silent nodes leave time to try every one."""
@@ -242,9 +242,9 @@ class Router:
             self._left_out_since = {
                 address: self._left_out_since.get(address, now) for address in left_out
             }
-            for address, since in self._left_out_since.items():
-                if now - since > _FORGET_SECONDS:
-                    self._links.pop(address).close()
+            for address, since in self._left_out_since.copy().items():
+                if now - since > _FORGET_SECONDS and (gone := self._links.pop(address, None)):
+                    gone.close()
 
 
 def _nothing() -> None:

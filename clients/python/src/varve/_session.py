@@ -15,6 +15,9 @@ from .values import Data, Pin, Row, When, Word, when_word
 
 # The extra time for DIGEST and CHECKPOINT, which a node need not answer within 4 s.
 SLOW_SECONDS = 3600
+# A renewal leaves a silent node after a third of its pin's life, within these bounds.
+_LEAST_SILENCE_SECONDS = 2
+_MOST_SILENCE_SECONDS = 10
 
 
 class Session:
@@ -98,7 +101,9 @@ class Session:
     def repin(self, pin_id: int, seconds: int) -> None:
         """For a snapshot. A late copy does it no harm, and a refusal after a freeze would."""
         # It never waits for memory, and a pin cannot wait for a node that only seems busy.
-        self._router.call(["REPIN", pin_id, seconds], Attempts(self._patience))
+        silence = min(max(seconds / 3, _LEAST_SILENCE_SECONDS), _MOST_SILENCE_SECONDS)
+        attempts = Attempts(self._patience, silence_seconds=silence)
+        self._router.call(["REPIN", pin_id, seconds], attempts)
 
     def unpin(self, pin_id: int) -> None:
         self.change(["UNPIN", pin_id], repeatable=True)

@@ -7,7 +7,6 @@ from typing import Any
 from ._paging import PageQuery, parse_rows
 from ._renewal import Renewal
 from ._session import Session
-from ._sharers import Sharers
 from .errors import OverloadedError
 from .values import Data, KeyRange, Pin, Row
 
@@ -25,9 +24,8 @@ class Snapshot:
         self.ts = pin.ts
         self._session = session
         self._closed = False
-        self._sharers = Sharers()
         self._renewals: list[Renewal] = []
-        self._renew(pin, borrowed=False)
+        self._renew(pin, None)
 
     def __enter__(self) -> "Snapshot":
         return self
@@ -94,10 +92,10 @@ class Snapshot:
         if self._closed:
             raise ValueError("the snapshot is closed")
         if self._renewals[-1].inherited():
-            self._renew(self._renewals[-1].pin, borrowed=True)
+            self._renew(self._renewals[-1].pin, self._renewals[-1])
         return self._session
 
-    def _renew(self, pin: Pin, *, borrowed: bool) -> None:
-        renewal = Renewal(self._session, pin, self._sharers, borrowed=borrowed)
+    def _renew(self, pin: Pin, lender: Renewal | None) -> None:
+        renewal = Renewal(self._session, pin, lender)
         self._renewals.append(renewal)
         weakref.finalize(self, renewal.stop)  # So that a forgotten snapshot's pin expires.

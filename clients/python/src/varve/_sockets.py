@@ -1,0 +1,55 @@
+"""Waits for sockets, and starts TLS on them."""
+
+import os
+import selectors
+import socket
+import ssl
+import threading
+import time
+
+# OpenSSL works without the GIL, under locks of its own that a forked child would never see freed.
+_no_fork = threading.RLock()
+
+if os.name == "posix":
+    os.register_at_fork(
+        before=_no_fork.acquire, after_in_parent=_no_fork.release, after_in_child=_no_fork.release
+    )
+
+
+def is_ready(opened: socket.socket, event: int, seconds: float | None) -> bool:
+    """Waits that long at most for one of the events of `selectors`."""
+    with selectors.PollSelector() if os.name == "posix" else selectors.SelectSelector() as selector:
+        selector.register(opened, event)
+        return bool(selector.select(seconds))
+
+
+def secure(
+    opened: socket.socket, host: str, authority: str | None, seconds: float
+) -> ssl.SSLSocket:
+    """Takes over `opened`. A fork waits for each step of the handshake, but not for the network."""
+    with _no_fork:
+        context = ssl.create_default_context(cafile=authority)
+        secured = context.wrap_socket(opened, server_hostname=host, do_handshake_on_connect=False)
+    end = time.monotonic() + seconds
+    try:
+        secured.settimeout(0)
+        while event := _shake_hands(secured):
+            if not is_ready(secured, event, end - time.monotonic()):
+                raise TimeoutError("the TLS handshake timed out")
+    except BaseException:
+        secured.close()
+        raise
+    secured.settimeout(seconds)
+    return secured
+
+
+def _shake_hands(secured: ssl.SSLSocket) -> int:
+    """The event that the handshake now waits for, or 0 once it is done."""
+    try:
+        with _no_fork:
+            secured.do_handshake()
+    except ssl.SSLWantReadError:
+        return selectors.EVENT_READ
+    except ssl.SSLWantWriteError:
+        return selectors.EVENT_WRITE
+    return 0

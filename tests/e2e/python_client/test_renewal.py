@@ -1,0 +1,26 @@
+"""The thread that keeps a snapshot's pin."""
+
+import threading
+
+import varve
+from harness import wait_until
+from stand_in import stand_in
+
+
+def test_a_renewal_leaves_a_silent_node_however_long_the_timeout_is():
+    ended = threading.Event()
+
+    def hold_renewals(words):
+        if words[0] == b"PIN":
+            return b"*2\r\n:7\r\n:1"
+        ended.wait()
+        return b"+OK"
+
+    with stand_in("a") as silent, stand_in("b") as other:
+        silent.script, other.script = hold_renewals, lambda _: b"+OK"
+        nodes = [silent.address, other.address]
+        with varve.connect(nodes, timeout=3600) as db, db.snapshot(pin_seconds=6):
+            try:
+                wait_until(lambda: other.copies, "a renewal at the other node")
+            finally:
+                ended.set()
