@@ -1,8 +1,8 @@
 # An export that was cut between two rows looked whole
 
-State: fixed, but for one that is cut before its first row, which no reader can tell
+State: fixed, but for an empty file behind `>`, which no reader can tell
 
-Cost: to import the start of an export, as from `head`, takes `--partial`
+Cost: to import the start of an export, as from `head`, takes `--partial`. So does a pipe that rightly holds no rows.
 
 [An earlier fix](killed-export-looks-whole.md) left this. An export that a later stage such as `ssh` cut at a line's end passed `import`, since nothing said that more should follow.
 
@@ -15,6 +15,7 @@ Cost: to import the start of an export, as from `head`, takes `--partial`
 | Write `{` before asking for rows | An export of no rows could not take it back |
 | Write a blank line for no rows, and refuse empty input | A reader that parses each line fails on it, and so would every empty file |
 
-**What is left.** A process can be killed before it writes a byte, and no bytes are the only JSON Lines with no rows. So only the exit code tells those two apart.
+**What is left.** A process can be killed before it writes a byte, and no bytes are the only JSON Lines with no rows. A model-made test of the tools showed the same for a mistyped option.
+A pipeline hides the exit code that tells those apart, so `import` now refuses an empty pipe. It still takes an empty file.
 
-**Test.** `test_import_refuses_an_export_that_was_cut_between_rows` in `tests/e2e/transfer/test_export_output.py`. Its case with no lines is expected to fail.
+**Test.** `test_import_refuses_an_export_that_was_cut_between_rows` in `tests/e2e/transfer/test_export_output.py`.

@@ -77,6 +77,7 @@ Batch Batcher::Next() {
 void Batcher::ReadLine() {
   const Result<std::optional<std::string_view>> text = lines_.Next(parser_.within_row());
   if (!text.ok()) {
+    parser_.Abort(held_);
     end_ = text.error();
   } else if (const std::optional<std::string_view>& line = *text; !line) {
     end_ = parser_.Finish(held_);

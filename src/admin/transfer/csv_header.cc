@@ -42,6 +42,8 @@ Result<std::optional<CsvHeader>> HeaderFinder::Feed(std::string_view text, uint6
 
   if (const Reading* reading = Split(text, line)) {
     ASSIGN_OR_RETURN(CsvHeader header, MakeHeader(reading->splitter));
+    header.unpadded =
+        text.find('|') != std::string_view::npos && text.find(" |") == std::string_view::npos;
     if (given_line_ != 0) return header;
     const bool row_above = reading->above.Fits(header.names.size());
     if (header.names.size() > 1) {

@@ -16,6 +16,7 @@ struct CsvHeader {
   size_t key_index = 0;
   char delimiter = ',';
   uint64_t line = 0;
+  bool unpadded = false;  // It has bars, and no blank before any.
 };
 
 // Finds a CSV file's header, and with it the delimiter. The header is the first record with a cell

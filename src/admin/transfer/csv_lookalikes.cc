@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
@@ -71,8 +72,9 @@ bool IsPageNumber(const std::string& text) {
 
 // The label may have a remark, as in "Total (2 rows)", "Sum: all" or "Total 2026".
 bool IsTotalsLabel(const std::string& text) {
-  static constexpr std::array<std::string_view, 5> kLabels{"total", "totals", "subtotal",
-                                                           "grand total", "sum"};
+  static constexpr auto kLabels =
+      std::to_array<std::string_view>({"total", "totals", "subtotal", "subtotals", "sub-total",
+                                       "sub total", "grand total", "grand totals", "sum"});
   // A spreadsheet names the subtotal of a group so.
   if (text.ends_with(" Total")) return true;
   const std::string lower = absl::AsciiStrToLower(text);
@@ -111,8 +113,29 @@ bool LooksLikeHeader(Cells cells, Cells names, size_t key_index, const std::stri
   return names.size() > 1 && std::ranges::is_permutation(cells, names, SameName);
 }
 
+bool HintsAtHeader(Cells cells, Cells names, size_t key_index, const KeyStyles& keys,
+                   bool starts_block) {
+  if (key_index >= cells.size()) return false;
+  if (keys.IsFirstWord(cells[key_index])) {
+    return std::ranges::any_of(cells, [&](const std::string& cell) {
+      return !cell.empty() && std::ranges::any_of(names, std::bind_front(SameName, cell));
+    });
+  }
+  return starts_block && std::ranges::none_of(cells, IsNumber) &&
+         std::ranges::any_of(cells, [&](const std::string& cell) {
+           return &cell != &cells[key_index] && SameName(cell, names[key_index]);
+         });
+}
+
 bool LooksLikeTotals(Cells cells, size_t key_index) {
   return key_index < cells.size() && IsTotalsLabel(cells[key_index]);
+}
+
+bool HintsAtTotals(Cells cells, size_t key_index, const KeyStyles& keys) {
+  if (key_index >= cells.size() || cells[key_index].empty()) return false;
+  const std::string& key = cells[key_index];
+  return IsTotalsLabel(*std::ranges::find_if_not(cells, std::ranges::empty)) ||
+         (keys.IsFirstWord(key) && absl::StrContains(absl::AsciiStrToLower(key), "total"));
 }
 
 bool LooksLikeStyledTotals(Cells cells, size_t key_index) {
@@ -151,6 +174,10 @@ void KeyStyles::Add(std::string_view key) {
   empty_ = false;
   any_has_capital_ |= HasCapital(key);
   all_have_digits_ &= HasDigit(key);
+}
+
+bool KeyStyles::IsFirstWord(std::string_view key) const {
+  return !empty_ && all_have_digits_ && !HasDigit(key);
 }
 
 bool KeyStyles::StandsOut(std::string_view text) const {

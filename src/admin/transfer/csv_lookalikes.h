@@ -47,7 +47,9 @@ class KeyStyles {
   void Add(std::string_view key);
   bool empty() const { return empty_; }
 
-  // Whether a word would: every key has a digit, or none has a capital as it does.
+  // Whether it has no digit, though every key has one.
+  bool IsFirstWord(std::string_view key) const;
+  // Whether a word stands out: every key has a digit, or none has a capital as it does.
   bool StandsOut(std::string_view text) const;
   // Whether several words, alone on their line, are too unlike the keys to pass for one.
   bool RulesOut(std::string_view words) const;
@@ -57,5 +59,15 @@ class KeyStyles {
   bool any_has_capital_ = false;
   bool all_have_digits_ = true;
 };
+
+// Weaker signs than those above, for which no record is skipped.
+
+// Whether it holds some column's name and the first key that is a word, or it starts a block of
+// rows, holds no number, and names the key column in another cell.
+bool HintsAtHeader(Cells cells, Cells names, size_t key_index, const KeyStyles& keys,
+                   bool starts_block);
+
+// Whether its first cell is a label of totals, or the first key that is a word has "total" in it.
+bool HintsAtTotals(Cells cells, size_t key_index, const KeyStyles& keys);
 
 }  // namespace varve::transfer

@@ -6,6 +6,15 @@
 #include "admin/transfer/text.h"
 
 namespace varve::transfer {
+namespace {
+
+// For a row that is too like data for any option to skip it.
+Error MayBeData(uint64_t line, std::string_view or_else, std::string_view option) {
+  return BadLine(line, "this may be data, or {}. Remove what is not data, and give --{} keep",
+                 or_else, option);
+}
+
+}  // namespace
 
 void CsvParser::Lookalike::Skip(uint64_t line) {
   if (skipped++ == 0) first_skipped_line = line;
@@ -42,6 +51,7 @@ Status CsvParser::Finish(FileRows& rows) {
     ASSIGN_OR_RETURN(CsvHeader header, finder_.Finish());
     RETURN_IF_ERROR(Begin(std::move(header), rows));
   }
+  RETURN_IF_ERROR(ReleaseHeldRow("", rows));
   return splitter_->Finish();
 }
 
@@ -78,7 +88,28 @@ Status CsvParser::Begin(CsvHeader header, FileRows& rows) {
   return kOk;
 }
 
+Error CsvParser::MayBeHeader(uint64_t line) const {
+  return BadLine(line,
+                 "this may be data, or another header than the one on line {}. Give --headers keep "
+                 "if it is data, or --header-line {} if the table starts here, or else import each "
+                 "part by itself",
+                 header_.line, line);
+}
+
+Status CsvParser::ReleaseHeldRow(std::string_view next_line, FileRows& rows) {
+  std::optional<FileRow> row = std::exchange(held_row_, {});
+  if (!row) return kOk;
+  std::string strokes(next_line);
+  std::erase(strokes, header_.delimiter);
+  if (strokes.find_first_of("-=") != std::string::npos && LooksLikeRule({&strokes, 1})) {
+    return MayBeHeader(row->line);
+  }
+  rows.push_back(*std::move(row));
+  return kOk;
+}
+
 Status CsvParser::ParseRow(std::string_view text, uint64_t line, FileRows& rows) {
+  RETURN_IF_ERROR(ReleaseHeldRow(text, rows));
   if (printed_ && !splitter_->open()) {
     ASSIGN_OR_RETURN(const std::vector<std::string> cells, printed_->Split(text, line));
     if (!cells.empty()) return TakeRecord(cells, line, /*barred=*/true, rows);
@@ -93,10 +124,23 @@ Status CsvParser::ParseRow(std::string_view text, uint64_t line, FileRows& rows)
 
 Status CsvParser::TakeRecord(Cells cells, uint64_t line, bool barred, FileRows& rows) {
   ASSIGN_OR_RETURN(const bool data, IsData(cells, line, barred));
-  if (!data) return kOk;
+  if (!data) {
+    const Cells filled = WithoutEmptyEnd(cells);
+    const bool first_rule = gap_ == Gap::kNone && !filled.empty() && LooksLikeRule(filled);
+    gap_ = first_rule ? Gap::kOneRule : Gap::kWide;
+    if (std::ranges::equal(filled, header_.names, SameName)) gap_ = Gap::kNone;
+    return kOk;
+  }
+  const bool may_head_table = std::exchange(gap_, Gap::kNone) == Gap::kWide && !keys_.empty() &&
+                              headers_.choice != Choice::kKeep &&
+                              decoration_.choice != Choice::kKeep;
   ASSIGN_OR_RETURN(FileRow row, MakeRow(cells, line));
   RETURN_IF_ERROR(NoteKey(row));
-  rows.push_back(std::move(row));
+  if (may_head_table) {
+    held_row_ = std::move(row);
+  } else {
+    rows.push_back(std::move(row));
+  }
   return kOk;
 }
 
@@ -119,13 +163,7 @@ Result<bool> CsvParser::IsData(Cells record, uint64_t line, bool barred) {
                          keys_.StandsOut(cells[header_.key_index]);
   if (headers_.choice != Choice::kKeep &&
       (names_key || LooksLikeHeader(cells, names, header_.key_index, key_column_))) {
-    if (!std::ranges::equal(cells, names, SameName)) {
-      return BadLine(line,
-                     "this may be data, or another header than the one on line {}. Give --headers "
-                     "keep if it is data, or --header-line {} if the table starts here, or else "
-                     "import each part by itself",
-                     header_.line, line);
-    }
+    if (!std::ranges::equal(cells, names, SameName)) return MayBeHeader(line);
     const bool several = names.size() - std::ranges::count(names, "") > 1;
     if (!several || !std::ranges::equal(cells, names)) {
       return headers_.SkipOrStop(line, "this may be data, or the header again");
@@ -137,7 +175,17 @@ Result<bool> CsvParser::IsData(Cells record, uint64_t line, bool barred) {
     return totals_.SkipOrStop(line, fmt::format("the key {} looks like a row of totals",
                                                 Quoted(cells[header_.key_index])));
   }
-  return IsNotDecoration(record, line, barred);
+  ASSIGN_OR_RETURN(const bool data, IsNotDecoration(record, line, barred));
+  if (!data) return false;
+  if (headers_.choice != Choice::kKeep &&
+      HintsAtHeader(cells, names, header_.key_index, keys_, keys_.empty() || gap_ == Gap::kWide)) {
+    return MayBeHeader(line);
+  }
+  if (totals_.choice != Choice::kKeep && !LooksLikeStyledTotals(cells, header_.key_index) &&
+      HintsAtTotals(cells, header_.key_index, keys_)) {
+    return MayBeData(line, "a row of totals", totals_.name);
+  }
+  return true;
 }
 
 Result<bool> CsvParser::IsNotDecoration(Cells record, uint64_t line, bool barred) {
@@ -155,6 +203,10 @@ Result<bool> CsvParser::IsNotDecoration(Cells record, uint64_t line, bool barred
   const bool drawn = !by_a_shell && (LooksLikeStyledTotals(cells, header_.key_index) ||
                                      (barred ? LooksLikeRule(cells) : LooksLikeDecoration(cells)));
   if (after_block || drawn || (!barred && IsRemark(cells))) {
+    const bool has_own_key = header_.key_index > 0 && header_.key_index < cells.size() && !barred &&
+                             record.size() >= header_.names.size() && LooksLikeDecoration(cells) &&
+                             !LooksLikeRule(cells);
+    if (has_own_key && !after_block) return MayBeData(line, "a comment", decoration_.name);
     const bool fills_a_row = !after_block && !drawn && record.size() >= header_.names.size();
     if (fills_a_row && remark_line_ == 0) remark_line_ = line;
     const auto shown = std::ranges::find_if_not(cells, std::ranges::empty);

@@ -36,6 +36,7 @@ class CsvParser final : public RowParser {
   Status Parse(std::string_view text, uint64_t line, FileRows& rows) override;
   bool within_row() const override;
   Status Finish(FileRows& rows) override;
+  void Abort(FileRows& rows) override { std::ignore = ReleaseHeldRow("", rows); }
 
   // Sentences that tell the user of everything that was skipped, except for empty records.
   std::vector<std::string> Notes() const;
@@ -55,6 +56,9 @@ class CsvParser final : public RowParser {
 
   Status Begin(CsvHeader header, FileRows& rows);
   Status ParseRow(std::string_view text, uint64_t line, FileRows& rows);
+  // Fails if `next_line` is a rule, which would make the held row a header.
+  Status ReleaseHeldRow(std::string_view next_line, FileRows& rows);
+  Error MayBeHeader(uint64_t line) const;
   // `barred` says that it has all the bars of a printed table's row.
   Status TakeRecord(Cells cells, uint64_t line, bool barred, FileRows& rows);
   // False if the record is to be skipped. Fails if only the user can tell.
@@ -79,6 +83,9 @@ class CsvParser final : public RowParser {
   uint64_t remark_line_ =
       0;  // The first that was skipped as one, though it had all of a row's cells.
   KeyStyles keys_;
+  // What has come since the last row or header. Some tables have a rule between any two rows.
+  enum class Gap : uint8_t { kNone, kOneRule, kWide } gap_ = Gap::kNone;
+  std::optional<FileRow> held_row_;  // The first after a wide gap, until the next line is known.
 };
 
 }  // namespace varve::transfer

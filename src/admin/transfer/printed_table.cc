@@ -31,6 +31,7 @@ Result<std::optional<PrintedTable>> PrintedTable::Of(const CsvHeader& header,
   table.width_ = rule.size();
   table.columns_ = header.names.size();
   table.framed_ = header.names.front().empty() || rule.ends_with('+') || rule.ends_with('|');
+  table.margins_ = !header.unpadded;
   table.markdown_ = rule.find('|') != std::string_view::npos;
   const auto escapes_bar = [](const std::string& name) { return name.ends_with('\\'); };
   if (table.markdown_ && std::ranges::any_of(header.names, escapes_bar)) {
@@ -41,8 +42,8 @@ Result<std::optional<PrintedTable>> PrintedTable::Of(const CsvHeader& header,
 
 // psql puts a plus in the margin that is otherwise blank. mysql prints the line break as it is.
 bool PrintedTable::BreaksOff(std::string_view text, Cells cells) const {
-  const auto is_marked = [](const std::string& cell) {
-    return cell.starts_with(' ') && cell.ends_with('+');
+  const auto is_marked = [this](const std::string& cell) {
+    return margins_ && cell.starts_with(' ') && cell.ends_with('+');
   };
   if (!framed_ && cells.size() == columns_ && is_marked(cells.back()) && HasWidth(text, width_)) {
     return true;

@@ -32,6 +32,7 @@ class PrintedTable {
   size_t indent_ = 0;
   size_t width_ = 0;
   bool framed_ = false;  // A bar ends each row.
+  bool margins_ = false;
   bool markdown_ = false;
   bool row_is_open_ = false;  // The last one lacked its closing bar, as Markdown allows.
 };

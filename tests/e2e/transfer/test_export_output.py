@@ -181,10 +181,7 @@ def test_a_full_pipe_is_waited_for_though_it_is_non_blocking(source):
     assert (lines, export.returncode) == (ROWS, 0)
 
 
-NO_ROWS = pytest.mark.xfail(strict=True, reason="it is the whole export of no rows")
-
-
-@pytest.mark.parametrize("lines", [pytest.param(0, marks=NO_ROWS), 1, 10])
+@pytest.mark.parametrize("lines", [0, 1, 10])
 def test_import_refuses_an_export_that_was_cut_between_rows(source, lines):
     cut = "".join(varve("export", source).stdout.splitlines(keepends=True)[:lines])
     assert varve("import", source, input=cut, check=False).returncode == 2

@@ -339,6 +339,15 @@ IN_DOUBT = {
         4,
         {"--decoration=skip": "New York,admin"},
     ),
+    "a note that names the key column": (
+        "Sorted by,id\n\nid,port\n1,Hull\n2,Hull\n",
+        3,
+        {"--header-line=3": "1,2"},
+    ),
+    "a header with the key moved": ("id,name\n1,Hull\nport,id\n", 3, {"--headers=keep": "1,port"}),
+    "a header with the key renamed": ("id,a,b\n1,x,y\nno,b,a\n", 3, {"--headers=keep": "1,no"}),
+    "totals beside a key": ("port,id\nHull,1\nTotal,2\n", 3, {"--totals=keep": "1,2"}),
+    "totals of something": ("id,a\n1,5\nTotal kg,5\n", 3, {"--totals=keep": "1,Total kg"}),
     "keys above the header": ("IN\nID\nIE\n", 2, {"--header-line=2": "IE"}),
     "rows above the header": ("IN,India\nID,Indonesia\nIE,Ireland\n", 2, {"--header-line=2": "IE"}),
     "a list above a table": (
@@ -478,3 +487,16 @@ def test_a_bad_file_gets_its_line_and_cause(tool, prefix, options, data, message
     done = tool("import", "--prefix", prefix, *options, data=data, check=False)
     assert done.returncode == 2
     assert re.search(message, done.stderr.decode()), done.stderr
+
+
+@pytest.mark.parametrize("note", ['"# of pallets unknown"', "-- none --", "Total"])
+def test_no_row_is_skipped_for_a_cell_beside_its_key(tool, prefix, note):
+    options = ("--key=id", "--decoration=skip", "--totals=skip", "--prefix", prefix)
+    done = tool("import", *options, data=f"note,id\nok,1\n{note},2\n", check=False)
+    assert (done.returncode, b"line 3: this may be data" in done.stderr) == (2, True)
+
+
+@pytest.mark.parametrize("end", [b"", b"\xff\n", b'3,a"b\n'])
+def test_a_row_after_a_blank_line_is_imported_whatever_follows(tool, prefix, end):
+    tool("import", "--key=id", "--prefix", prefix, data=b"id,a\n1,x\n\n2,y\n" + end, check=False)
+    assert list(stored(tool, prefix)) == ["1", "2"]

@@ -127,3 +127,16 @@ def test_a_skipped_remark_that_turns_out_to_be_like_the_keys_stops_the_import(lo
     done, _ = load("id,note\nMSKU 305438,\nMSKU 305440,held\n")
     assert done.returncode == 2
     assert "line 2, which was skipped" in done.stderr
+
+
+@pytest.mark.parametrize("draw", [psql, mysql, markdown])
+def test_a_table_of_other_columns_overwrites_no_row(load, draw):
+    other = draw({"a": "90"}).replace("id", "no").replace("note", "mass")
+    done, rows = load(draw({"a": "Hull"}) + "\n" + other)
+    assert (done.returncode, rows) == (2, {"a": "Hull"}), done.stderr
+
+
+def test_a_plus_is_text_in_a_table_with_no_margins(load):
+    rule = "+---+----+\n"
+    done, rows = load(f"{rule}| id|note|\n{rule}|  1|  A+|\n{rule}")
+    assert (done.returncode, rows) == (0, {"1": "A+"}), done.stderr
