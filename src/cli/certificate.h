@@ -3,6 +3,7 @@
 
 #include <functional>
 #include "base/task.h"
+#include "net/address.h"
 #include "net/tls.h"
 
 namespace varve {
@@ -14,9 +15,9 @@ Status CheckCertificate(const TlsContext& tls, const TlsOptions& files, const st
 // Changes whenever one of the files is written or replaced.
 std::string StampOf(const TlsOptions& files);
 
-// Gives `tls` what the files hold whenever they change, if that passes CheckCertificate. `stamp`
-// is from before it was loaded. It never ends.
+// Gives `tls` what the files hold whenever they change, if that passes CheckCertificate and none of
+// the `peers` refuses it. `stamp` is from before it was loaded. It never ends.
 Task<> KeepRenewed(TlsContextPtr tls, TlsOptions files, std::string stamp, std::string host,
-                   std::function<bool()> has_peers);
+                   std::function<std::vector<Address>()> peers);
 
 }  // namespace varve

@@ -33,6 +33,15 @@ TlsContextPtr TlsForStatusPage(const TlsContextPtr& tls, const std::string& host
   return !tls || tls->CheckOwnCertificate(host).ok() ? tls : tls->TrustingOnlyItself();
 }
 
+std::vector<Address> PeersOf(const NodeProcess& process, const std::string& own_name) {
+  std::vector<Address> peers;
+  for (const Member& member : process.Members()) {
+    const Result<Address> address = ParseAddress(member.peer_address);
+    if (address.ok() && member.name != own_name) peers.push_back(*address);
+  }
+  return peers;
+}
+
 Task<> StartOrEnd(NodeProcess& process, NodePorts ports, Promise<Status> end) {
   Status started = co_await process.Start(std::move(ports));
   if (started.ok()) started = co_await process.KeepTryingStore();
@@ -93,8 +102,8 @@ Task<Status> Serve(ServeOptions options) {
   running.Spawn(StartOrEnd(process, std::move(ports), end));
   running.Spawn(EndOnFailure(process, end));
   running.Spawn(EndOnSignal(signals, process, end));
-  const auto has_peers = [&process] { return process.Members().size() > 1; };
-  if (tls) running.Spawn(KeepRenewed(tls, options.tls, tls_stamp, advertised.host, has_peers));
+  const auto peers = [&] { return PeersOf(process, options.name); };
+  if (tls) running.Spawn(KeepRenewed(tls, options.tls, tls_stamp, advertised.host, peers));
   const Status outcome = co_await end.future();
   running.Cancel();
   co_await process.Stop();

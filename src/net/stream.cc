@@ -255,7 +255,13 @@ void Stream::Receive() {
     thread_local std::string decrypted;
     decrypted.clear();
     if (const Status read = tls_->Decrypt(bytes, decrypted); !read.ok()) {
-      if (state_ == State::kOpen) handler_.OnDamage();
+      if (state_ == State::kOpen) {
+        handler_.OnDamage();
+      } else {
+        // The other end may have finished its part, and could not tell a refusal from a close.
+        tls_->SayWhy(wire_);
+        if (!wire_.empty()) SendSome(descriptor(), wire_);
+      }
       return Fail(read.error());
     }
     bytes = decrypted;

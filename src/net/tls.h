@@ -86,6 +86,8 @@ class TlsSession {
   Status Encrypt(WriteQueue& plain, WriteQueue& wire);
   // Appends to `wire` that this end will send nothing more, unless it has said so already.
   void SayGoodbye(WriteQueue& wire);
+  // Appends to `wire` the alert that a failed Decrypt has left.
+  void SayWhy(WriteQueue& wire) { wire.Splice(output_); }
 
   bool established() const;
   bool heard_goodbye() const;

@@ -134,7 +134,7 @@ def outcome_of_renewal(node, **files):
 
 @pytest.fixture
 def rotation(start_cluster, certify, tmp_path):
-    """One of two nodes, with files of its own, and a certificate that is its own authority."""
+    """Two nodes, each with files of its own, and a certificate that is its own authority."""
     options = certify("good")
     client_options = {"ssl": True, "ssl_ca_certs": str(options["tls_ca"])}
     cluster = start_cluster(1, client_options=client_options, **options)
@@ -142,26 +142,36 @@ def rotation(start_cluster, certify, tmp_path):
     node = cluster.add_node(**certify("second") | {"tls_ca": authority})
     wait_until(lambda: len(node.call("NODES")) == 2, "both to join")
     new = certify("new", signed=False)
-    return node, {option: new[option].read_text() for option in ("tls_cert", "tls_key")}
+    return (
+        node,
+        cluster.nodes[0],
+        {option: new[option].read_text() for option in ("tls_cert", "tls_key")},
+    )
+
+
+def add_authority(node, new):
+    return outcome_of_renewal(node, tls_ca=node.options["tls_ca"].read_text() + new["tls_cert"])
 
 
 def test_an_authority_is_not_swapped_under_peers_in_one_step(rotation):
-    node, new = rotation
+    node, _, new = rotation
     assert not outcome_of_renewal(node, tls_ca=new["tls_cert"], **new)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/bad-renewal-replaces-good-certificate.md")
 def test_a_certificate_is_not_taken_up_if_only_its_own_node_trusts_it(rotation):
-    node, new = rotation
-    outcome_of_renewal(node, tls_ca=node.options["tls_ca"].read_text() + new["tls_cert"])
+    node, peer, new = rotation
+    assert add_authority(node, new)
     assert not outcome_of_renewal(node, **new)
+    before = len(node.log())
+    assert add_authority(peer, new)
+    wait_until(lambda: "use the renewed" in node.log()[before:])
 
 
 def test_an_authority_is_replaced_in_three_steps(rotation):
-    node, new = rotation
-    assert outcome_of_renewal(node, tls_ca=node.options["tls_ca"].read_text() + new["tls_cert"])
-    assert outcome_of_renewal(node, **new)
-    assert outcome_of_renewal(node, tls_ca=new["tls_cert"])
+    *nodes, new = rotation
+    assert all(add_authority(node, new) for node in nodes)
+    assert all(outcome_of_renewal(node, **new) for node in nodes)
+    assert all(outcome_of_renewal(node, tls_ca=new["tls_cert"]) for node in nodes)
 
 
 def test_a_key_with_a_passphrase_brings_no_prompt(certify, tmp_path):
