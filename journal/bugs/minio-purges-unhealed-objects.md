@@ -1,8 +1,8 @@
 # MinIO destroys what it wrote without one drive, if another is replaced before it has healed
 
-State: open
+State: fixed once a leader has run with all drives back. Open before that, where no fix can exist.
 
-Cost: none yet
+Cost: on a MinIO with several drives, the leader asks for their state each second. After each outage and each election it lists the store twice, and looks at every object.
 
 **Found by** a model-made test of backups, and by the first runs of the tests of [latches](../latches.md).
 
@@ -13,7 +13,21 @@ Unmounting a drive counts as replacing it, if MinIO can write to the bare mount 
 
 **Cause.** MinIO acknowledges a write that has no redundancy left, and does not heal it when the drive returns, until something reads it or its scanner comes by.
 
-**Not yet tried.** A leader could ask for each object that was written during an outage as soon as the drive is back, since that starts its healing. That leaves the
-seconds which healing takes. Holding writes while a drive is away is not enough by itself, since the last objects before the outage is noticed are the newest.
+**What MinIO's source says.** A partial write is queued for healing once, a second later, and forgotten if the drive is still away. A look queues a heal if no drive is offline and some drive
+lacks the object. That queue holds 100,000, and drops the rest. A look does not heal an overwritten object of which a drive has an older version, but a leader soon writes every mark again.
 
-**Test.** `test_writes_outlive_the_replacement_of_another_drive`, which is expected to fail.
+**Fix.** `HealAfterOutages`. Once all drives are back, the leader looks at the newest 10,000 objects. After 20 s it does so again, and goes on through the rest at 20 a second.
+A new leader does the same, so nothing has to remember when the outage was. A backup store has no leader, so each backup looks at its newest 10,000 objects.
+On three drives, MinIO alone had not healed a small store after 60 s. With the fix, it took a few seconds at most.
+
+| Rejected | Why |
+| --- | --- |
+| Keep the names that were written during the outage | Followers upload values too, and the list would die with the leader. |
+| MinIO's own call for healing | It needs one more permission of an administrator. |
+| Acknowledge nothing while as many drives are away as the parity | One failed drive of three would stop all writes, and the report comes up to 2 s late. |
+
+**What is left.** If the second drive goes before the first is back, or before anything has asked, the object is on fewer drives than its data needs. Only a withheld acknowledgement could have
+helped, and MinIO gives the same answer to a write that reached two drives as to one that reached three.
+
+**Tests.** `test_a_leader_heals_what_a_drive_missed_so_that_another_can_go` and `test_a_backup_heals_what_a_drive_missed_of_the_last`.
+In `test_writes_outlive_the_replacement_of_another_drive` no node runs between the two faults, and it is expected to fail.

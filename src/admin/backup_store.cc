@@ -10,6 +10,7 @@
 #include "catalog/identity.h"
 #include "store/absence.h"
 #include "store/create.h"
+#include "store/drives.h"
 #include "store/open_store.h"
 
 namespace varve {
@@ -139,6 +140,7 @@ Task<Result<ClusterId>> ClaimBackupStore(Store& store) {
     // It may have changed since the last backup. If it is full, this backup's sweep may free room.
     const Status tried = co_await TryOutStore(store);
     if (!tried.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(tried);
+    co_await HealNewest(store);
   }
   if (!found.Is(ErrorCode::kNotFound)) co_return found;
   const Result<ClusterId> made = co_await MakeBackupStore(store);

@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "base/counter.h"
 #include "catalog/identity.h"
+#include "store/drives.h"
 
 namespace varve {
 namespace {
@@ -65,6 +66,8 @@ Task<Status> TryOutClusterStore(Store& store, TrialOptions trial) {
 
 Task<Error> WatchStore(Store& store, bool tried_out, std::function<bool()> leading,
                        std::function<bool()> key_renewed) {
+  TaskScope scope;
+  scope.Spawn(HealAfterOutages(store, leading));
   // MinIO must restart to take another pool, so an outage is when a store is likeliest to change.
   bool was_down = false;
   for (Instant tried_at = Now();; co_await Sleep(kLookInterval)) {

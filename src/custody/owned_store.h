@@ -66,7 +66,7 @@ class OwnedStore : public Store {
   bool may_round_dates_up() const override { return store_.may_round_dates_up(); }
   Refusal TakeRefusal() override { return store_.TakeRefusal(); }
   Task<Status> CheckServer() override { return store_.CheckServer(); }
-  Task<Status> CheckWhole() override { return store_.CheckWhole(); }
+  Task<Result<DriveReport>> ReportDrives() override { return store_.ReportDrives(); }
   void PaceBulk(double bytes_per_second) override { store_.PaceBulk(bytes_per_second); }
 
  private:

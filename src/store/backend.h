@@ -67,7 +67,7 @@ class Backend {
   virtual bool may_round_dates_up() const { return false; }
   virtual Refusal TakeRefusal() { return Refusal::kNone; }
   virtual void CheckServer(Reply<Done> reply) { reply(kOk); }
-  virtual void CheckWhole(Reply<Done> reply) { reply(kOk); }
+  virtual void ReportDrives(Reply<DriveReport> reply) { reply(DriveReport()); }
   virtual void PaceBulk(double /*bytes_per_second*/) {}
 };
 

@@ -89,8 +89,8 @@ class BackedStore : public Store {
   bool has_exact_date() const override { return backend_->has_exact_date(); }
   bool may_round_dates_up() const override { return backend_->may_round_dates_up(); }
   Refusal TakeRefusal() override { return backend_->TakeRefusal(); }
-  Task<Status> CheckWhole() override {
-    co_return co_await Send<Done>(std::nullopt, /*hedged=*/false, &Backend::CheckWhole);
+  Task<Result<DriveReport>> ReportDrives() override {
+    co_return co_await Send<DriveReport>(std::nullopt, /*hedged=*/false, &Backend::ReportDrives);
   }
   Task<Status> CheckServer() override {
     co_return co_await Send<Done>(std::nullopt, /*hedged=*/false, &Backend::CheckServer);

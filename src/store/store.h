@@ -72,6 +72,15 @@ struct ObjectInfo {
   std::optional<Timestamp> modified;
 };
 
+// MinIO's account of its drives. Any other store gives zeros.
+struct DriveReport {
+  bool can_heal() const { return drives > 1 && away == 0; }
+
+  int64_t drives = 0;
+  int64_t away = 0;     // This can be two seconds old.
+  uint64_t errors = 0;  // Operations that have failed or hung. A restart of a server lowers it.
+};
+
 // Shared object storage. An object is visible only when whole, and only a latch changes. Names are
 // paths such as "log/1-a/7". Any thread may call, and no call blocks. kUnavailable means that the
 // request may or may not have taken effect, or may still.
@@ -149,9 +158,10 @@ class Store {
   // an object which it has shown. No trial can find that out. Call it once the store has answered.
   virtual Task<Status> CheckServer() { co_return kOk; }
 
+  virtual Task<Result<DriveReport>> ReportDrives() { co_return DriveReport(); }
   // Fails with kUnavailable while the server reports a drive away, since it may then miss objects.
-  // The report can be two seconds old, so this is only for where no latch can be read.
-  virtual Task<Status> CheckWhole() { co_return kOk; }
+  // The report is no proof, so this is only for where no latch can be read.
+  Task<Status> CheckWhole();
 
   // Advice that bulk creates need go no faster than this, in all. At first there is no limit.
   virtual void PaceBulk(double /*bytes_per_second*/) {}

@@ -280,8 +280,8 @@ class S3Backend : public Backend {
   void CheckServer(Reply<Done> reply) override {
     Run(client_, std::move(reply), CheckServerOf, server_kind());
   }
-  void CheckWhole(Reply<Done> reply) override {
-    Run(client_, std::move(reply), CheckNoDriveIsAway, server_kind());
+  void ReportDrives(Reply<DriveReport> reply) override {
+    Run(client_, std::move(reply), ReportDrivesOf, server_kind());
   }
   void PaceBulk(double bytes_per_second) override { bulk_rate_.SetNeed(bytes_per_second); }
 

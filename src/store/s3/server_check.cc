@@ -235,19 +235,20 @@ Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind) {
   co_return channel.expiry().Check(Now());
 }
 
-Task<Status> CheckNoDriveIsAway(S3Channel& channel, ServerKind kind) {
-  if (!MayBeMinio(kind)) co_return kOk;
+Task<Result<DriveReport>> ReportDrivesOf(S3Channel& channel, ServerKind kind) {
+  if (!MayBeMinio(kind)) co_return DriveReport();
   const S3Answer answer = co_await AskMinio(channel, "admin/v3/storageinfo");
   // Whether a lasting refusal to list them will do is for CheckServerOf to say.
   if (kind == ServerKind::kMinio && !answer.ok() && answer.passing()) {
     co_return Error{ErrorCode::kUnavailable, "MinIO does not say whether all its drives are there"};
   }
-  const int64_t away = CountAway(FieldOf(JsonOf(answer), "Disks"));
-  if (away == 0) co_return kOk;
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "{} of MinIO's drives are away, which can hide what an earlier release "
-                      "wrote last. Bring them back, or replace them",
-                      away);
+  const nlohmann::json drives = FieldOf(JsonOf(answer), "Disks");
+  DriveReport report{.drives = std::ssize(drives), .away = CountAway(drives)};
+  for (const nlohmann::json& drive : drives) {
+    const nlohmann::json errors = FieldOf(FieldOf(drive, "metrics"), "totalErrorsAvailability");
+    if (errors.is_number_unsigned()) report.errors += errors.get<uint64_t>();
+  }
+  co_return report;
 }
 
 }  // namespace varve

@@ -7,7 +7,7 @@ namespace varve {
 // Store::CheckServer, for a server of this kind and its bucket. Call it on the channel's executor.
 Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind);
 
-// Store::CheckWhole, likewise.
-Task<Status> CheckNoDriveIsAway(S3Channel& channel, ServerKind kind);
+// Store::ReportDrives, likewise.
+Task<Result<DriveReport>> ReportDrivesOf(S3Channel& channel, ServerKind kind);
 
 }  // namespace varve

@@ -45,6 +45,10 @@ class Drives:
     def replace(self, drive):
         self._run(f"mount -t tmpfs tmpfs drive{drive}")
 
+    def objects(self, disk, folder):
+        top = self.machine / f"disk{disk}" / BUCKET / folder
+        return {os.path.relpath(path, top) for path, _, files in os.walk(top) if "xl.meta" in files}
+
     @contextlib.contextmanager
     def away(self, *drives):
         for i in drives:
@@ -142,7 +146,9 @@ def test_verify_reports_an_end_of_the_log_that_is_out_of_sight(pool, start_clust
         for path in folder.glob(f"log/*/{slot}"):
             shutil.rmtree(path)
     result = varve("verify", "--store", STORE, check=False)
-    assert (result.returncode, "as its mark shows" in result.stderr) == (1, True), result.stderr
+    # A leader deletes a mark whose write it has sent twice.
+    named = "as its mark shows" in result.stderr or "latches/" in result.stdout
+    assert (result.returncode, named) == (1, True), result
 
 
 def test_takeover_does_not_claim_to_end_a_log_that_is_not_upgraded(tmp_path):
@@ -222,6 +228,56 @@ def test_no_write_is_lost_under_load_and_failovers(pool, start_cluster):
         assert wait_until(lambda keys=keys: newcomer.call("MGET", *keys)) == [b"kept"] * len(keys)
     newcomer.stop()
     varve("verify", "--store", STORE)
+
+
+def wait_for_healing(drives, folder):
+    """Until the first drive has each object that the last has now, and keeps."""
+    written = drives.objects(2, folder)
+    wait_until(lambda: written & drives.objects(2, folder) <= drives.objects(0, folder), "healing")
+
+
+@pytest.mark.parametrize("leader", ["stays", "is new"])
+def test_a_leader_heals_what_a_drive_missed_so_that_another_can_go(
+    pool, start_cluster, tmp_path, leader
+):
+    drives = pool(3, parity=1)
+    cluster = start_cluster(1, store=STORE, cache_disk=0)
+    node = cluster.nodes[0]
+    rows = {f"key{i}": os.urandom(300_000) for i in range(5)}
+    with drives.away(0):
+        for key, value in rows.items():
+            wait_until(lambda key=key, value=value: node.call("PUT", key, value))
+        cluster.checkpoint()
+        if leader == "is new":
+            node.kill()
+        time.sleep(NOTICE_SECONDS)
+    if leader == "is new":
+        node.start()
+    wait_for_healing(drives, "db")
+    drives.replace(1)
+    wait_until(lambda: "is finished" in (tmp_path / "minio.log").read_text(), "the new drive")
+    newcomer = cluster.add_node()
+    node.kill()
+    assert wait_until(lambda: newcomer.call("MGET", *rows)) == list(rows.values())
+
+
+def test_a_backup_heals_what_a_drive_missed_of_the_last(pool, start_cluster, tmp_path):
+    drives = pool(3, parity=1)
+    varve("init", "--store", tmp_path / "store")
+    node = start_cluster(1, store=tmp_path / "store").leader()
+    command = ("backup", "--node", node.address, "--to", f"s3://{BUCKET}/backups")
+    varve(*command)
+    with drives.away(0):
+        for _ in range(3):
+            varve(*command)
+        time.sleep(NOTICE_SECONDS)
+    written = drives.objects(2, "backups/roots")
+
+    def is_healed_by_a_backup():
+        varve(*command)
+        return wait_for(lambda: written <= drives.objects(0, "backups/roots"), seconds=10)
+
+    wait_until(is_healed_by_a_backup, "healing")
 
 
 @pytest.mark.xfail(raises=TimeoutError, reason="MinIO deletes the last copy as dangling")
