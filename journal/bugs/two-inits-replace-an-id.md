@@ -1,0 +1,20 @@
+# A slow `init` or first backup could replace the id of a store in use
+
+State: fixed
+
+Cost: on S3 servers other than Amazon's, four more requests to make a store. A command that is killed between its bid and its id, a few requests, leaves a bid that an operator must remove.
+
+**Found by** a model of the log, after which it became an assumption.
+
+**How it shows.** Two commands find a store empty. One's create of the id is held up, and lands while MinIO's drives hide the other's id, so it replaces that. Every checksum covers the id.
+Behind a proxy that drops the create's condition, both `init`s reported a cluster, and after two first backups the next failed with `CORRUPT`.
+
+**Cause.** Commands of one purpose shared the lock `probes/claim`, so create-if-absent was the only guard between them.
+
+**Fix.** Each writes a bid under a name of its own, and then lists the bids. It sends the id only if its own is listed, no other is, and no drive is reported away. Otherwise it withdraws, and tries again for 15 s.
+
+A later command could have finished a dead bidder's work with the same id. But the bidder may be only slow, and its first root, which has other latches and settings, could then replace theirs.
+
+Drives that hide a bid and are not reported away can still do harm. An empty store has no object that could prove anything by being present.
+
+**Tests.** `test_a_slow_init_replaces_no_cluster` and `test_a_slow_first_backup_replaces_no_backup_store`.
