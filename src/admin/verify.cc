@@ -4,11 +4,15 @@
 #include <optional>
 #include <set>
 
+#include <spdlog/spdlog.h>
+
 #include "admin/backup_store.h"
 #include "admin/offline_tree.h"
 #include "admin/tree_verifier.h"
 #include "base/envelope.h"
+#include "catalog/anchors.h"
 #include "catalog/identity.h"
+#include "layers/manifest_store.h"
 #include "log/batch.h"
 #include "log/epochs.h"
 #include "log/listing.h"
@@ -45,12 +49,21 @@ class Verifier {
       : store_(store), cluster_(cluster), storage_(store, cluster) {}
 
   Task<Result<VerifyReport>> Run(bool has_log) {
-    CO_ASSIGN_OR_RETURN(const std::optional<Root> root, co_await CheckRoots(/*collected=*/has_log));
-    if (!root) co_return report_;
+    const Status checked = co_await CheckAll(has_log);
+    if (report_.damaged.empty()) CO_RETURN_IF_ERROR(checked);
+    if (!checked.ok()) report_.outcome = checked;
+    co_return report_;
+  }
+
+ private:
+  Task<Status> CheckAll(bool has_log) {
+    CO_ASSIGN_OR_RETURN(std::optional<Root> root, co_await CheckRoots(/*collected=*/has_log));
+    if (!root) co_return kOk;
+    CO_ASSIGN_OR_RETURN(root, co_await CheckAnchors(*root));
     CO_ASSIGN_OR_RETURN(const std::optional<Cut> cut, co_await CheckCheckpoint(root->checkpoint));
-    if (!cut) co_return report_;
+    if (!cut) co_return kOk;
     if (!has_log) {
-      if (!cut->state.pins.empty()) co_return report_;
+      if (!cut->state.pins.empty()) co_return kOk;
       co_return Error{ErrorCode::kInvalid, "the store holds no finished backup"};
     }
 
@@ -69,10 +82,9 @@ class Verifier {
       CO_RETURN_IF_ERROR(co_await CheckCheckpoint(*committed_));
       report_.large_values = large_values;
     }
-    co_return report_;
+    co_return kOk;
   }
 
- private:
   Task<Status> CheckOrigin(const ClusterState& state) {
     CO_ASSIGN_OR_RETURN(const std::optional<Origin> origin, co_await LoadOrigin(store_, cluster_));
     if (origin || state.restored_on == Timestamp{}) co_return kOk;
@@ -116,6 +128,24 @@ class Verifier {
     co_return newest;
   }
 
+  // Gives where a node starts: at the last sound anchor, if that is later than the newest root.
+  Task<Result<Root>> CheckAnchors(Root root) {
+    if (AbsenceIn(store_) == Absence::kProved) co_return root;
+    CO_ASSIGN_OR_RETURN(const auto listed,
+                        co_await ListManifests(store_, Lane::kClient, kAnchorPrefix));
+    for (const CheckpointRef checkpoint : listed) {
+      Result<Root> anchor = co_await LoadAnchor(store_, cluster_, checkpoint);
+      const bool later = checkpoint.id > root.checkpoint.id;
+      // A leader's last delete may still have been under way.
+      if (anchor.Is(ErrorCode::kNotFound) && !later) continue;
+      CO_RETURN_IF_ERROR(report_.Note(NameUnder(kAnchorPrefix, checkpoint), StatusOf(anchor)));
+      if (!anchor.ok() || !later) continue;
+      anchor->number = root.number;
+      root = *anchor;
+    }
+    co_return root;
+  }
+
   // Gives the manifest's cut, if it is sound.
   Task<Result<std::optional<Cut>>> CheckCheckpoint(CheckpointRef ref) {
     const Result<Manifest> manifest = co_await LoadManifest(storage_.get(), ref);
@@ -140,8 +170,7 @@ class Verifier {
       const Future<Result<Bytes>> read = store_.Get(name, {});
       const Result<Record> start = co_await LoadStart(store_, cluster_, number);
       const Result<Bytes> claim = co_await read;
-      CO_RETURN_IF_ERROR(report_.Note(
-          name, claim.ok() ? StatusOf(Unseal<uint64_t>(cluster_, name, *claim)) : claim.error()));
+      CO_RETURN_IF_ERROR(NoteNumber(name, claim));
       if (start.Is(ErrorCode::kNotFound) && !begun.contains(number)) continue;
       CO_RETURN_IF_ERROR(report_.Note(StartName(cluster_, number), StatusOf(start)));
       if (!start.ok()) continue;
@@ -192,12 +221,53 @@ class Verifier {
       // Only their leader knew that these were confirmed, and it may have acknowledged them.
       for (const auto& last : tailer.unconfirmed()) CO_RETURN_IF_ERROR(Inspect(last.record));
       const LogPosition bad = tailer.next();
-      CO_RETURN_IF_ERROR(report_.Note(RecordName(bad), followed));
-      if (followed.ok()) co_return kOk;
+      if (followed.ok()) co_return co_await CheckLatches(tailer);
+      CO_RETURN_IF_ERROR(co_await NoteBreak(tailer, followed.error()));
       CO_ASSIGN_OR_RETURN(const std::optional<LogPosition> next, co_await Skip(bad));
       if (!next) co_return kOk;
       first = *next;
     }
+  }
+
+  // A record that is only reported missing may come back, so that stays the outcome of the run.
+  Task<Status> NoteBreak(const Tailer& tailer, Error error) {
+    const std::string name = RecordName(tailer.next());
+    if (error.code == ErrorCode::kUnavailable && tailer.has_gap()) {
+      CO_ASSIGN_OR_RETURN(const bool exists, co_await store_.Exists(name, Lane::kClient));
+      if (exists) co_return error;
+      report_.outcome = error;
+      error.code = ErrorCode::kNotFound;
+    }
+    co_return report_.Note(name, error);
+  }
+
+  // A successor needs the mark at the log's end, and the epoch's rounds. Only a later leader
+  // deletes them, so their absence may also mean that the store has lost its start.
+  Task<Status> CheckLatches(const Tailer& tailer) {
+    const std::optional<Latches> latches = tailer.last_latches();
+    if (!latches) co_return kOk;
+    std::vector<Latch> needed = {latches->marks.front()};
+    // CheckEpochs has reported a bad start. A candidate that was cut short may have destroyed a
+    // latch that it was raising, which does no harm.
+    const Result<Record> start = co_await LoadStart(store_, cluster_, tailer.next().epoch.number);
+    if (start.ok() && start->latches && tailer.tail().last_claim <= start->position.epoch.number) {
+      needed.push_back(latches->gate);
+      for (const auto& [turnstile, pledge] : start->latches->rounds) {
+        needed.insert(needed.end(), {turnstile, pledge});
+      }
+    }
+    for (const Latch latch : needed) {
+      const std::string name = LatchName(latch);
+      const Result<Bytes> object = co_await store_.Get(name, {.changes = true});
+      CO_RETURN_IF_ERROR(NoteNumber(name, object));
+    }
+    co_return kOk;
+  }
+
+  // For a claim or a latch.
+  Status NoteNumber(const std::string& name, const Result<Bytes>& object) {
+    return report_.Note(
+        name, object.ok() ? StatusOf(Unseal<uint64_t>(cluster_, name, *object)) : object.error());
   }
 
   // Gives the next record that there is after a bad one.
@@ -260,7 +330,7 @@ class Verifier {
     }
   }
 
-  // A mark that cannot be read shows nothing: a new leader may have collected it.
+  // A mark that cannot be read is left to CheckLatches.
   Task<bool> IsNextMarked(const Tailer& tailer) {
     const std::optional<Latches> latches = tailer.last_latches();
     if (!latches) co_return false;
@@ -321,6 +391,9 @@ Task<Result<VerifyReport>> Verify(Store& store) {
   // Every other checksum covers the id. The message names its object.
   if (id.Is(ErrorCode::kCorrupt)) co_return VerifyReport{.damaged = {{"", id.error().message}}};
   CO_RETURN_IF_ERROR(id);
+  if (const Status whole = co_await store.CheckWhole(); !whole.ok()) {
+    spdlog::warn("{}", whole.error().message);
+  }
   Verifier verifier(store, *id);
   co_return co_await verifier.Run(is_cluster);
 }

@@ -16,6 +16,8 @@ struct VerifyReport {
 
   // The first thing found wrong with each damaged or missing object, by name.
   std::map<std::string, std::string> damaged;
+  // An error if the store failed, or may be hiding objects. The rest may then not be final.
+  Status outcome = kOk;
   uint64_t roots = 0;
   uint64_t records = 0;
   uint64_t tables = 0;

@@ -14,12 +14,16 @@ Task<Status> SaveAnchor(Store& store, ClusterId cluster, Root root) {
   co_return created.Is(ErrorCode::kExists) ? kOk : created;
 }
 
+Task<Result<Root>> LoadAnchor(Store& store, ClusterId cluster, CheckpointRef checkpoint) {
+  const std::string name = NameUnder(kAnchorPrefix, checkpoint);
+  CO_ASSIGN_OR_RETURN(const Bytes object, co_await store.Get(name, {.lane = Lane::kLog}));
+  co_return UnsealRoot(cluster, name, object);
+}
+
 Task<std::optional<Root>> FindAnchor(Store& store, ClusterId cluster, CheckpointId after) {
   const auto listed = co_await ListManifests(store, Lane::kLog, kAnchorPrefix);
   if (!listed.ok() || listed->empty() || listed->back().id <= after) co_return std::nullopt;
-  const std::string name = NameUnder(kAnchorPrefix, listed->back());
-  const Result<Bytes> object = co_await store.Get(name, {.lane = Lane::kLog});
-  const Result<Root> root = object.ok() ? UnsealRoot(cluster, name, *object) : object.error();
+  const Result<Root> root = co_await LoadAnchor(store, cluster, listed->back());
   co_return root.ok() ? std::optional(*root) : std::nullopt;
 }
 

@@ -14,6 +14,9 @@ inline constexpr std::string_view kAnchorPrefix = "anchors/";
 // Does nothing in a store that proves absence.
 Task<Status> SaveAnchor(Store& store, ClusterId cluster, Root root);
 
+// Fails with kNotFound, kUnavailable or kCorrupt.
+Task<Result<Root>> LoadAnchor(Store& store, ClusterId cluster, CheckpointRef checkpoint);
+
 // The last anchor that the store shows, if that is of a later checkpoint. It has no number, and is
 // not settled. A failure gives none, as a miss does.
 Task<std::optional<Root>> FindAnchor(Store& store, ClusterId cluster, CheckpointId after);
