@@ -18,8 +18,8 @@ every link is made again. Going back to 0.3.0 then takes one more step.
 | Trying the password at an old node's client port | That gives it away again. |
 | **A flag in a new cluster's identity, and a mark that an upgraded cluster's leader makes** | Chosen. An hour outlasts the restart of a machine that has yet to be upgraded. |
 
-**What is left.** Until the mark is there, a stranger with the secret can join, and keep it from being made. An operator can make it by hand. A node that starts while MinIO hides the mark takes such peers, and is
-refused by the others, until it sees it. Whoever can write the store needs no peer.
+**What is left.** Until the mark is there, a stranger with the secret can join, and keep it from being made. An operator can make it by hand. A node that starts while MinIO hides the mark takes such peers
+until it sees it. Whoever can write the store needs no peer.
 
 **Judged with it,** by the same test. The HTTP port showed no key, value, token or password, and the peer port gave a stranger nothing. A flood of that port was not tried. Clients' traffic and a stock client's password are in the clear without certificates.
 That stays open: a stock client sends `AUTH` before the node has said a word, so no server can protect it, and TLS needs a certificate that the client has been told to trust.

@@ -10,7 +10,7 @@ namespace varve {
 // still enough, as it must be while an upgrade rolls. Any thread may use it.
 struct OldPeers {
   enum class Welcome : uint8_t {
-    kFull,    // This node, too, dials with the secret alone.
+    kFull,    // This node, too, dials with the secret alone, unless that is refused.
     kEnding,  // It dials with the password, but still takes either proof.
     kNone,    // It takes no link without the password, and closes those that it has.
   };

@@ -26,6 +26,7 @@ TcpLink::TcpLink(const Address& address, PeerService service, const PeerSecurity
       verdict_(std::move(verdict)),
       peer_(address.ToString()),
       stream_(std::make_unique<Stream>(static_cast<Handler&>(*this), address, security.tls)) {
+  if (security.old_peers->welcome == OldPeers::Welcome::kFull) second_try_ = address;
   LimitHandshake();
 }
 
@@ -40,11 +41,11 @@ TcpLink::TcpLink(Descriptor socket, const PeerSecurity& security, Verdict verdic
 }
 
 void TcpLink::LimitHandshake() {
-  Executor::Current().PostAt(
-      Now() + security_.patience, [this, unproven = std::weak_ptr(unproven_)] {
-        if (unproven.expired()) return;
-        OnClose({ErrorCode::kUnavailable, "it did not prove itself in time"});
-      });
+  Executor::Current().PostAt(Now() + security_.patience,
+                             [this, unproven = std::weak_ptr(unproven_)] {
+                               if (unproven.expired()) return;
+                               Close({ErrorCode::kUnavailable, "it did not prove itself in time"});
+                             });
 }
 
 void TcpLink::Send(Bytes message) {
@@ -89,7 +90,7 @@ Result<Introduction> TcpLink::ReadIntroduction(std::string_view bytes) {
 
 void TcpLink::OnOpen() {
   if (role_ == PeerRole::kDialler) {
-    without_password_ = security_.old_peers->welcome == OldPeers::Welcome::kFull;
+    without_password_ = second_try_.has_value();
     Introduce();
   }
   ReportStep();
@@ -112,7 +113,7 @@ bool TcpLink::Fill(std::string_view& bytes, size_t size) {
 void TcpLink::ReceiveHandshake(std::string_view& bytes) {
   if (!Fill(bytes, kIntroductionBytes)) return;
   const Result<Introduction> other = ReadIntroduction(std::exchange(incoming_, {}));
-  if (!other.ok()) return OnClose(other.error());
+  if (!other.ok()) return Close(other.error());
   if (role_ == PeerRole::kAcceptor) {
     service_ = other->service;
     Introduce();
@@ -120,7 +121,7 @@ void TcpLink::ReceiveHandshake(std::string_view& bytes) {
   const Result<uint8_t> version = AgreeOnVersion(security_.versions, other->versions);
   if (!version.ok()) {
     Flush();  // So that the dialler can give the reason too.
-    return OnClose(version.error());
+    return Close(version.error());
   }
   version_ = *version;
   ReportStep();
@@ -133,15 +134,14 @@ void TcpLink::ReceiveHandshake(std::string_view& bytes) {
 
 void TcpLink::ReceiveMessage(std::string_view& bytes) {
   if (without_password_) {
-    if (refuses_old_peers())
-      return OnClose({ErrorCode::kInvalid, "it has not proved the password"});
+    if (refuses_old_peers()) return Close({ErrorCode::kInvalid, "it has not proved the password"});
     if (version_ < kVersionWithPassword) security_.old_peers->heard_at = Now();
   }
   if (!incoming_size_) {
     if (!Fill(bytes, kSizeBytes)) return;
     const size_t size =
         boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(incoming_.data()));
-    if (size > kMaxPeerMessageBytes) return OnClose({ErrorCode::kInvalid, "a message is too long"});
+    if (size > kMaxPeerMessageBytes) return Close({ErrorCode::kInvalid, "a message is too long"});
     incoming_size_ = size;
     incoming_.clear();
     incoming_.reserve(size);
@@ -157,6 +157,14 @@ void TcpLink::OnDamage() {
 }
 
 void TcpLink::OnClose(const Error& reason) {
+  const std::optional<Address> address = std::exchange(second_try_, std::nullopt);
+  if (!address || !verdict_ || !without_password_) return Close(reason);
+  without_password_ = false;
+  incoming_.clear();
+  stream_ = std::make_unique<Stream>(static_cast<Handler&>(*this), *address, security_.tls);
+}
+
+void TcpLink::Close(const Error& reason) {
   const std::shared_ptr<Shared> shared = shared_;
   stream_.reset();
   unproven_.reset();

@@ -68,6 +68,7 @@ class TcpLink final : public Link, private Stream::Handler {
   void OnDamage() override;
   void OnClose(const Error& reason) override;
 
+  void Close(const Error& reason);
   void LimitHandshake();
   void ReportStep() const;
   PeerHandshake handshake() const;
@@ -87,6 +88,8 @@ class TcpLink final : public Link, private Stream::Handler {
   uint8_t version_ = 0;
   const PeerSecurity security_;
   bool without_password_ = false;
+  // Where to dial again with the password, if the secret alone is refused.
+  std::optional<Address> second_try_;
   Verdict verdict_;  // Empty once it is given.
   std::shared_ptr<Done> unproven_ =
       std::make_shared<Done>();  // Its timer runs only while this lives.

@@ -25,18 +25,23 @@ def test_roll_forward_back_and_forward(start_cluster, tmp_path):
         for node in nodes:
             wait_until(lambda node=node: node.call("PUT", "k", node.name), "a write", timeout=10)
 
-    with load.on(*nodes):
-        for binary in (BINARY, released, BINARY):
+    def roll(*binaries):
+        for binary in binaries:
             for node in nodes:
                 node.stop()
                 node.binary = binary
                 node.start()
                 write_at_each()
+
+    with load.on(*nodes):
+        roll(BINARY, released, BINARY)
         epoch = cluster.leader().info()["varve_epoch"]
         (store / "peers-need-password").touch()
         wait_until(lambda: all("must now prove" in node.log() for node in nodes), "the change")
         load.await_more()
         write_at_each()
-    assert cluster.leader().info()["varve_epoch"] == epoch
+        assert cluster.leader().info()["varve_epoch"] == epoch
+        (store / "peers-need-password").unlink()
+        roll(BINARY, released)
     load.expect_in(cluster.leader())
     varve("verify", "--store", store, executable=released)

@@ -101,6 +101,22 @@ TEST_F(TransportTest, AnOldPeersLinkEndsWithItsWelcome) {
   EXPECT_EQ(accepted_.messages.size(), 1);
 }
 
+TEST_F(TransportTest, ADiallerThatWelcomesOldPeersProvesThePasswordIfItMust) {
+  Serve({.secret = security_.secret, .patience = 10min, .password = "sesame"});
+  PeerSecurity own{.secret = security_.secret, .patience = 10min, .password = "wrong"};
+  own.old_peers->welcome = OldPeers::Welcome::kFull;
+  Dial(own);
+  ASSERT_TRUE(RunUntil([&] { return dialled_.closes == 1; }));
+  EXPECT_EQ(accepted_.link, nullptr);
+
+  dialled_.link.reset();
+  own.password = "sesame";
+  Dial(own);
+  dialled_.link->Send(Bytes::Copy("record"));
+  ASSERT_TRUE(RunUntil([&] { return dialled_.closes == 2 || !accepted_.messages.empty(); }));
+  EXPECT_EQ(accepted_.messages.size(), 1);
+}
+
 TEST_F(TransportTest, WithNoHandlerLinksAreClosed) {
   Serve(security_);
   acceptor_->OnAccept(PeerService::kRelay, nullptr);

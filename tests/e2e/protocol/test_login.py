@@ -162,6 +162,12 @@ def test_an_upgraded_cluster_demands_the_password_once_its_store_says_so(
     wait_until(lambda: nodes[1].call("SET", "k", "v"), "a forwarded write")
     run("verify", "--store", store)
 
+    # The first step of the way back to 0.3.0.
+    (store / "peers-need-password").unlink()
+    nodes[1].restart()
+    wait_until(lambda: nodes[1].call("SET", "k", "w"), "a forwarded write")
+    assert not writes_without_the_password(cluster)
+
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only certificates can hide it")
 def test_a_stock_clients_password_is_not_seen_on_its_way(nodes, free_port, connect):
