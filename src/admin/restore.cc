@@ -26,6 +26,10 @@
 namespace varve {
 namespace {
 
+// For a leader's reserve, and for the log and a checkpoint beside it.
+constexpr size_t kInodesToLead = 400;
+constexpr size_t kCrumbsAtOnce = 40;
+
 // A backup store that holds at least one backup.
 struct Source {
   OfflineStorage storage;
@@ -168,13 +172,17 @@ Result<Timestamp> Choose(const std::vector<Timestamp>& kept, const std::string& 
 Task<Status> CheckRoomToLead(Store& store) {
   const uint64_t bytes = Tuning().reserve_bytes;
   Filler filler(store);
-  const Status added = co_await filler.Add(bytes, Lane::kClient, Executor::Current());
+  Status added = co_await filler.Add(bytes, Lane::kClient, Executor::Current());
+  while (added.ok() && filler.crumbs() < kInodesToLead)
+    added = co_await filler.AddCrumbs(kCrumbsAtOnce);
+  co_await filler.ReleaseCrumbs(filler.crumbs(), /*spared=*/0);
   co_await filler.ShrinkTo(0);
   if (!added.Is(ErrorCode::kFull)) co_return kOk;
-  co_return MakeError(ErrorCode::kFull,
-                      "the rows fit, but leave less than the {} MiB that a leader needs. Empty the "
-                      "store, give it more room, and restore again",
-                      bytes / kMiB);
+  co_return MakeError(
+      ErrorCode::kFull,
+      "the rows fit, but leave less than the {} MiB and {} inodes that a leader needs. Empty the "
+      "store, give it more room, and restore again",
+      bytes / kMiB, kInodesToLead);
 }
 
 }  // namespace

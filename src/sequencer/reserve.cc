@@ -30,6 +30,8 @@ constexpr Duration kHurriedTime = 500ms;
 // long, crumbs hold room for a minute of heartbeats.
 constexpr Slot kCrumbsFromSlot{448};
 constexpr size_t kCrumbs = 256;
+// Before that, they hold room for the checkpoint that frees a short log.
+constexpr size_t kFirstCrumbs = 64;
 // After a head start, commits wait for a crumb after every so many records, or a quick log could
 // take the last inodes.
 constexpr Slot kCrumbsDueFromSlot{512};
@@ -97,7 +99,9 @@ Reserve::Shares Reserve::shares() const {
           .deletes = std::max(std::min(share, kMostDeleteBytes), tuning_.reserve_bytes / 2)};
 }
 
-size_t Reserve::WantedCrumbs() const { return last_slot_ < kCrumbsFromSlot ? 0 : kCrumbs; }
+size_t Reserve::WantedCrumbs() const {
+  return last_slot_ < kCrumbsFromSlot ? kFirstCrumbs : kCrumbs;
+}
 
 void Reserve::SetLastSlot(Slot slot) {
   last_slot_ = slot;
@@ -139,7 +143,9 @@ bool Reserve::Covers() {
   // The first writes of a new cluster do not wait.
   commits_wait_ = wanted.flush + wanted.log / 2 > std::max(filler_.bytes(), wanted.log);
   hurried_ |= commits_wait_;
-  commits_wait_ |= filler_.crumbs() < std::min(records_with_crumbs_ / kRecordsForACrumb, kCrumbs);
+  if (const size_t due = records_with_crumbs_ / kRecordsForACrumb; due > 0) {
+    commits_wait_ |= filler_.crumbs() < std::min(kFirstCrumbs + due, kCrumbs);
+  }
   return !commits_wait_;
 }
 

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import re
+import shutil
 import time
 
 import pytest
@@ -57,6 +58,35 @@ def test_failovers_leave_no_folders_and_a_paused_leader_comes_back(tmp_path, sta
     paused.resume()
     assert wait_until(lambda: paused.call("GET", "k")) == b"during"
     wait_until(lambda: paused.call("SET", "k", "after"), "a write")
+
+
+def leave_inodes(disk, count):
+    others = [disk / str(number) for number in range(os.statvfs(disk).f_ffree - count)]
+    for other in others:
+        other.touch()
+    return others
+
+
+def expect_counts_to(node, total):
+    while wait_until(lambda: node.call("INCR", "count"), "room") < total:
+        pass
+
+
+def test_a_new_cluster_that_runs_out_of_inodes_frees_itself(disk, start_cluster):
+    varve("init", "--store", disk / "store", "--checkpoint-interval=1h")
+    leave_inodes(disk, 420)
+    expect_counts_to(start_cluster(1, store=disk / "store").leader(), 600)
+
+
+def test_restore_leaves_the_inodes_that_a_leader_needs(disk, start_cluster, tmp_path):
+    back_up(start_cluster(1).leader(), tmp_path / "backups")
+    others = leave_inodes(disk, 20)
+    restore = ("restore", "--from", tmp_path / "backups", "--store", disk / "store")
+    while varve(*restore, check=False).returncode:
+        shutil.rmtree(disk / "store")
+        for _ in range(50):
+            others.pop().unlink()
+    expect_counts_to(start_cluster(1, store=disk / "store").leader(), 600)
 
 
 def test_restore_refuses_to_leave_no_room_for_a_leader(disk, start_cluster, tmp_path):
