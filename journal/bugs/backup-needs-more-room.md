@@ -1,6 +1,6 @@
 # Backups kept getting `FULL` in a store that was under half full
 
-State: partly fixed. [A step still runs without the reserve.](backup-step-runs-without-reserve.md)
+State: fixed, at [the second attempt](backup-step-runs-without-reserve.md)
 
 Cost: a backup store holds 64 KiB of filler, and up to four times its manifest
 

@@ -1,8 +1,8 @@
 # A backup in little room runs without its reserve
 
-State: open. Half of it came with [a fix](backup-needs-more-room.md), which stays because the old bug was far more common.
+State: fixed. Half of it came with [a fix](backup-needs-more-room.md).
 
-Cost: none yet
+Cost: the filler is in eight pieces, and is listed before and after each copy and before each step
 
 **Found by** a model-made test of that fix. In about 600 rounds, nothing restored wrongly.
 
@@ -13,6 +13,8 @@ Cost: none yet
 
 **Cause.** `ClearLeftovers` releases all the filler, and `KeepReserve` takes it back only after the last step. A step that does not fit also seems to wait out the uploader's 5 s, so such a backup can take 20 s.
 
-No fix has been tried. The tester's advice is to take the reserve back at once, and release it only for a manifest or root.
+**Fix.** The reserve is made whole before every copy and step. Only `DrawOnReserve` gives up the part that is for roots, a piece at a time, for a manifest or root that has got `FULL`. Once the backup is saved, a step that finds no room is no failure.
 
-**Test.** None yet.
+The waits stay: MinIO can be slow to free the last step's input.
+
+**Tests**, in `tests/e2e/space/test_full_backup_store.py`: `test_no_table_may_take_the_room_of_the_reserve` and `test_a_step_whose_root_finds_no_room_fails_no_backup`.

@@ -14,6 +14,6 @@ A step rewrites whole tables, so backups and restores now size theirs by what th
 
 **Rejected.** Dropping old backups first would break the promise that a failed backup leaves the earlier ones as they were. Always committing before compacting would let a backup push out a sound one before its merge had found damage.
 
-**What is left.** The changes must fit beside all the backups that the store has. Tables of 32 MiB that an earlier release wrote need that much room for a step.
+**What is left.** The changes must fit beside the backups that [`--keep` asks for](lower-keep-makes-no-room.md). Tables of 32 MiB that an earlier release wrote need that much room for a step.
 
 **Tests**, in `tests/e2e/space/test_no_room.py`: `test_backup_store_with_room_for_the_changes_takes_them` and `test_backup_store_that_is_full_says_what_to_do`.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/backup_commit.h"
+#include "admin/backup_reserve.h"
 #include "admin/backup_room.h"
 #include "admin/backup_store.h"
 #include "admin/lineage.h"
@@ -37,7 +38,7 @@ struct Request {
   ClusterId source;
   Timestamp ts;
   Settings settings;
-  size_t keep = 0;
+  std::optional<size_t> keep;
   // How far the cluster's clock is ahead of the date. A restore must skip that much more (G3).
   Duration lead{};
 };
@@ -48,9 +49,11 @@ Manifest WithBackup(Manifest manifest, const Request& request) {
   ClusterState& state = manifest.cut.state;
   state.settings = settings;
   state.pins.push_back({.id = static_cast<int64_t>(source.value), .ts = ts});
-  while (state.pins.size() > keep) state.pins.erase(state.pins.begin());
-  state.horizon = state.pins.front().ts;
-  return manifest;
+  return Keeping(std::move(manifest), keep.value_or(kBackupsKeptByDefault));
+}
+
+size_t CountOf(const Backups& backups) {
+  return backups.checkpoint->manifest().cut.state.pins.size();
 }
 
 // Gives a new store a root before it has any backup, so that the loss of that backup's root cannot
@@ -63,9 +66,7 @@ Task<Result<Backups>> OpenBackups(Storage storage) {
   }
   const Status whole = co_await CheckNothingIsLost(backups);
   if (whole.ok()) co_return backups;
-  // The sweep of a newer backup rightly deletes what only this one needed.
-  const Result<Backups> newest = co_await LoadBackups(storage);
-  co_return newest.ok() && newest->root.number > backups.root.number ? Overtaken() : whole.error();
+  co_return co_await OvertakenOr(*backups.checkpoint, whole.error());
 }
 
 // How far an unfinished backup has come. Empty if the tree is.
@@ -80,7 +81,7 @@ std::string LastKey(const Tree& tree) {
 struct Stage {
   bool is_first = true;  // In this process.
   Duration length{};
-  bool compacts = true;
+  bool in_little_room = false;
 };
 
 // False if there is more to copy.
@@ -105,9 +106,11 @@ Task<Status> Upload(client::Client& client, const Checkpoint& last, Timestamp ti
   ChangeCopier copier(client, next.cut.time.ts, last, writer, tally);
   CO_ASSIGN_OR_RETURN(const bool finished, co_await CopyStage(copier, last.manifest(), stage));
   if (!finished) next.cut.state.pins.clear();
-  CO_ASSIGN_OR_RETURN(const auto written, co_await writer.Finish(stage.compacts));
+  CO_ASSIGN_OR_RETURN(const auto written,
+                      co_await writer.Finish(/*compacts=*/!stage.in_little_room));
   CO_ASSIGN_OR_RETURN(next.cut.leadership.epoch, co_await ReignMarkOf(client, next.cut.time.ts));
   next.tree = written->manifest().tree;
+  if (stage.in_little_room) co_return co_await SaveInLittleRoom(last, next);
   co_return co_await SaveUnlessOvertaken(last, next);
 }
 
@@ -118,11 +121,11 @@ Task<Result<Backups>> Attempt(client::Client& client, Request request, Backups b
   Manifest next = WithBackup(Renumbered(last.manifest()), request);
   const Timestamp ticket = DrawTicket(next);
   const CopyCounts earlier = tally.counts;
+  co_await KeepReserve(last, ReserveFor::kRootsAndStep);
   const Status uploaded = co_await Upload(client, last, ticket, stage, tally, next);
   if (uploaded.ok()) co_return co_await Commit(before, std::move(next));
   tally.counts = earlier;
-  co_await DeleteUploads(last, ticket);
-  co_return uploaded.error();
+  co_return co_await Abandon(last, ticket, uploaded.error());
 }
 
 // Keeps what an unfinished first backup has saved only if the cluster's history passes through it.
@@ -142,21 +145,30 @@ Task<Result<Backups>> ResumeOrStartOver(client::Client& client, Timestamp ts, Ba
   co_return co_await Commit(before, std::move(next));
 }
 
-// Needs room only for the changes and for one step of compaction, not for both at once.
+// Compacts a step at a time, so that the inputs and outputs of all steps need no room at once.
 Task<Result<Backups>> AttemptInLittleRoom(client::Client& client, Request request, Backups before,
                                           Stage stage, CopyTally& tally) {
-  stage.compacts = false;
+  stage.in_little_room = true;
   CO_ASSIGN_OR_RETURN(before, co_await ClearLeftovers(before));
+  // The steps would meet damage only after a sound backup had been pushed out.
+  if (CountOf(before) >= request.keep.value_or(kBackupsKeptByDefault)) {
+    CO_RETURN_IF_ERROR(co_await CheckSound(*before.checkpoint));
+  }
   Result<Backups> after = co_await Attempt(client, request, before, stage, tally);
   if (after.Is(ErrorCode::kFull)) {
-    CO_ASSIGN_OR_RETURN(const Backups smaller, co_await CompactInSteps(before));
+    CO_ASSIGN_OR_RETURN(const Backups smaller,
+                        co_await CompactInSteps(before, request.keep.value_or(SIZE_MAX)));
+    if (CountOf(smaller) < CountOf(before)) {
+      spdlog::warn("to make room, all but the newest {} of {} backups have been dropped",
+                   CountOf(smaller), CountOf(before));
+    }
     if (smaller.root.number != before.root.number)
       after = co_await Attempt(client, request, smaller, stage, tally);
   }
-  if (!after.ok() || after->checkpoint->manifest().cut.state.pins.empty()) co_return after;
+  if (!after.ok() || CountOf(*after) == 0) co_return after;
   const Result<Backups> compacted = co_await CompactInSteps(*after);
-  if (compacted.ok() || compacted.Is(ErrorCode::kConflict))
-    co_return compacted.ok() ? compacted : after;
+  if (compacted.ok()) co_return compacted;
+  if (compacted.Is(ErrorCode::kConflict) || compacted.Is(ErrorCode::kFull)) co_return after;
   co_return MakeError(compacted.error().code,
                       "the backup is saved, but compacting its store failed: {}",
                       compacted.error().message);
@@ -167,14 +179,18 @@ Task<Result<Backups>> RunStage(client::Client& client, Request request, Backups 
   Result<Backups> after = co_await Attempt(client, request, before, stage, tally);
   if (after.Is(ErrorCode::kFull)) {
     after = co_await AttemptInLittleRoom(client, request, before, stage, tally);
-    co_await KeepReserve(*before.checkpoint);
+  }
+  if (after.ok() || after.Is(ErrorCode::kFull)) {
+    const Backups& known = after.ok() ? *after : before;
+    co_await KeepReserve(*known.checkpoint, ReserveFor::kRootsAndStep);
   }
   if (!after.Is(ErrorCode::kFull)) co_return after;
   co_return MakeError(
       ErrorCode::kFull,
-      "{}. A backup store drops old backups only after a new one is whole, so the "
-      "changes must fit beside them. Give it more room, or back up to an empty store",
-      after.error().message);
+      "{}. The changes must fit beside the backups that the store keeps. Give it more room, {}or "
+      "back up to an empty store",
+      after.error().message,
+      CountOf(before) > 1 && request.keep != 1U ? "keep fewer with --keep, " : "");
 }
 
 Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage, Timestamp ts,
@@ -204,11 +220,10 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
   const Request request{lineage.id, ts, settings, options.keep, std::max(lead, Duration{})};
 
   CO_ASSIGN_OR_RETURN(Backups backups, co_await ResumeOrStartOver(client, ts, before));
-  co_await KeepReserve(*backups.checkpoint);
   CopyTally tally;
   for (Stage stage{.length = options.save_every};; stage.is_first = false) {
     CO_ASSIGN_OR_RETURN(backups, co_await RunStage(client, request, backups, stage, tally));
-    if (!backups.checkpoint->manifest().cut.state.pins.empty()) break;
+    if (CountOf(backups) > 0) break;
   }
   co_return BackupReport{ts, tally.counts};
 }

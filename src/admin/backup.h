@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "admin/change_copier.h"
@@ -8,11 +9,14 @@
 
 namespace varve {
 
+inline constexpr size_t kBackupsKeptByDefault = 7;
+
 struct BackupOptions {
   // As PIN takes it.
   std::string when = "LATEST";
-  // How many backups the store is to keep, this one included.
-  size_t keep = 7;
+  // How many backups the store is to keep, this one included. If this is given, a store that is
+  // full and already has more drops those first.
+  std::optional<size_t> keep;
   // The operator's word, for a cluster that has forgotten who led it at the last backup.
   bool not_a_copy = false;
   // How often a store's first backup saves its progress, for a later one to go on from.

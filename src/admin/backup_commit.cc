@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/backup_reserve.h"
 #include "compaction/jobs.h"
 #include "store/absence.h"
 #include "store/create.h"
@@ -11,22 +12,24 @@
 namespace varve {
 namespace {
 
-// It passes over the numbers that stray roots have taken.
-Task<Status> CreateNextRoot(Storage storage, int64_t last, CheckpointRef ref) {
-  Roots roots(*storage.store, storage.cluster);
-  for (int64_t number = last + 1;; ++number) {
-    const Status created = co_await roots.Create({.number = number, .checkpoint = ref});
-    if (!created.Is(ErrorCode::kExists)) co_return created;
-    const Result<Root> holder = co_await LoadRoot(*storage.store, storage.cluster, number);
-    if (!holder.Is(ErrorCode::kCorrupt)) co_return holder.ok() ? Overtaken() : holder.error();
-  }
-}
-
 // It loads the manifest too, which a store that hides a newer root would no longer have.
 Task<Result<Backups>> LoadIfNewest(Storage storage, CheckpointRef ref) {
   CO_ASSIGN_OR_RETURN(const Backups newest, co_await LoadBackups(storage));
   if (newest.root.checkpoint != ref) co_return Overtaken();
   co_return newest;
+}
+
+// It passes over the numbers that stray roots have taken.
+Task<Status> CreateNextRoot(Storage storage, Root last, CheckpointRef ref) {
+  CO_RETURN_IF_ERROR(co_await LoadIfNewest(storage, last.checkpoint));
+  Roots roots(*storage.store, storage.cluster);
+  for (int64_t number = last.number + 1;; ++number) {
+    const Status created = co_await DrawOnReserve(
+        *storage.store, [&] { return roots.Create({.number = number, .checkpoint = ref}); });
+    if (!created.Is(ErrorCode::kExists)) co_return created;
+    const Result<Root> holder = co_await LoadRoot(*storage.store, storage.cluster, number);
+    if (!holder.Is(ErrorCode::kCorrupt)) co_return holder.ok() ? Overtaken() : holder.error();
+  }
 }
 
 // MinIO answers a delete of an object that it hides, and deletes nothing. But once a create has
@@ -68,6 +71,21 @@ Task<Status> CheckRetired(Store& store, std::vector<CheckpointRef> saved, Checkp
   co_return kOk;
 }
 
+// Follows the root that names `manifest` with more, until no rival's can replace the last.
+Task<Result<Backups>> Settle(Storage storage, Manifest manifest,
+                             std::vector<std::string>& replaced) {
+  for (;;) {
+    CO_ASSIGN_OR_RETURN(const Backups own, co_await LoadIfNewest(storage, manifest.ref));
+    CO_ASSIGN_OR_RETURN(const bool swept, co_await SweepIfUnrivalled(own));
+    if (swept) co_return own;
+    // The next root hides this one, whoever ends up with it.
+    manifest = Renumbered(std::move(manifest));
+    CO_RETURN_IF_ERROR(co_await SaveInLittleRoom(*own.checkpoint, manifest));
+    replaced.push_back(ManifestName(own.root.checkpoint));
+    CO_RETURN_IF_ERROR(co_await CreateNextRoot(storage, own.root, manifest.ref));
+  }
+}
+
 }  // namespace
 
 Manifest Renumbered(Manifest manifest) {
@@ -76,6 +94,13 @@ Manifest Renumbered(Manifest manifest) {
   manifest.cut.state.closed_blob_ticket = manifest.closed_job_ticket;
   // A backup that is taken during an upgrade must still be of use if the upgrade is undone.
   manifest.cut.state.format = kFirstExtensibleFormat;
+  return manifest;
+}
+
+Manifest Keeping(Manifest manifest, size_t count) {
+  ClusterState& state = manifest.cut.state;
+  while (state.pins.size() > count) state.pins.erase(state.pins.begin());
+  if (!state.pins.empty()) state.horizon = state.pins.front().ts;
   return manifest;
 }
 
@@ -90,6 +115,15 @@ Error Overtaken() {
 Task<Status> SaveUnlessOvertaken(const Checkpoint& last, const Manifest& next) {
   CO_RETURN_IF_ERROR(co_await LoadIfNewest(last.storage(), last.manifest().ref));
   co_return co_await SaveManifest(last.storage(), next);
+}
+
+Task<Status> SaveInLittleRoom(const Checkpoint& last, const Manifest& next) {
+  return DrawOnReserve(*last.storage().store, [&] { return SaveUnlessOvertaken(last, next); });
+}
+
+Task<Error> OvertakenOr(const Checkpoint& last, Error error) {
+  const Result<Backups> newest = co_await LoadIfNewest(last.storage(), last.manifest().ref);
+  co_return newest.Is(ErrorCode::kConflict) ? Overtaken() : error;
 }
 
 Task<Result<bool>> SweepIfUnrivalled(Backups backups) {
@@ -111,20 +145,19 @@ Task<Result<bool>> SweepIfUnrivalled(Backups backups) {
 
 Task<Result<Backups>> Commit(Backups last, Manifest manifest) {
   const Storage storage = last.checkpoint->storage();
-  for (std::vector<std::string> replaced;;) {
-    replaced.push_back(ManifestName(last.root.checkpoint));
-    CO_RETURN_IF_ERROR(co_await LoadIfNewest(storage, last.root.checkpoint));
-    CO_RETURN_IF_ERROR(co_await CreateNextRoot(storage, last.root.number, manifest.ref));
-    CO_ASSIGN_OR_RETURN(last, co_await LoadIfNewest(storage, manifest.ref));
-    CO_ASSIGN_OR_RETURN(const bool swept, co_await SweepIfUnrivalled(last));
-    if (swept) {
-      CO_RETURN_IF_ERROR(co_await Retire(*storage.store, replaced));
-      co_return last;
+  CO_RETURN_IF_ERROR(co_await CreateNextRoot(storage, last.root, manifest.ref));
+  std::vector<std::string> replaced = {ManifestName(last.root.checkpoint)};
+  Result<Backups> settled = co_await Settle(storage, manifest, replaced);
+  const Timestamp ts = manifest.cut.time.ts;
+  if (settled.Is(ErrorCode::kConflict) && ts > last.checkpoint->cut_ts()) {
+    CO_ASSIGN_OR_RETURN(const Backups newest, co_await LoadBackups(storage));
+    const auto& pins = newest.checkpoint->manifest().cut.state.pins;
+    if (newest.checkpoint->id() > manifest.ref.id && std::ranges::count(pins, ts, &Pin::ts) > 0) {
+      settled = newest;
     }
-    // The next root hides this one, whoever ends up with it.
-    manifest = Renumbered(std::move(manifest));
-    CO_RETURN_IF_ERROR(co_await SaveManifest(storage, manifest));
   }
+  if (settled.ok()) CO_RETURN_IF_ERROR(co_await Retire(*storage.store, replaced));
+  co_return settled;
 }
 
 }  // namespace varve

@@ -14,6 +14,9 @@ inline constexpr Duration kTicketsToARoot{int64_t{1} << 32};
 // The same backups, under the next checkpoint's id.
 Manifest Renumbered(Manifest manifest);
 
+// Without all but the newest `count` backups.
+Manifest Keeping(Manifest manifest, size_t count);
+
 // For the uploads of an attempt to make `next` the newest.
 Timestamp DrawTicket(const Manifest& next);
 
@@ -21,12 +24,18 @@ Error Overtaken();
 
 // The last moment at which a loser knows that no root names its uploads.
 Task<Status> SaveUnlessOvertaken(const Checkpoint& last, const Manifest& next);
+// The same, with room from the reserve if there is no other.
+Task<Status> SaveInLittleRoom(const Checkpoint& last, const Manifest& next);
+
+// `error`, unless a newer root has come, whose sweep rightly deletes what only `last` needed.
+Task<Error> OvertakenOr(const Checkpoint& last, Error error);
 
 // Deletes what these backups do not need. Gives false, and deletes nothing, if a rival's root may
 // yet replace theirs. Fails with kConflict if they are no longer the newest.
 Task<Result<bool>> SweepIfUnrivalled(Backups backups);
 
 // Makes a saved manifest the one after `last`'s, which fails every other attempt that began there.
+// If it adds a backup, and another builds on that at once, this gives the other's.
 Task<Result<Backups>> Commit(Backups last, Manifest manifest);
 
 }  // namespace varve

@@ -4,13 +4,13 @@
 #include <array>
 
 #include "admin/backup_commit.h"
+#include "admin/backup_reserve.h"
+#include "admin/tree_verifier.h"
 #include "compaction/jobs.h"
-#include "store/filler.h"
 
 namespace varve {
 namespace {
 
-constexpr uint64_t kLeastReserveBytes = 32 * kKiB;
 // Those that free the most go first.
 constexpr std::array kChoresInOrder = {Chore::kPurge, Chore::kDrain, Chore::kMerge};
 // A chore tries steps of these fractions of the usual size, and is given up if the last fails.
@@ -36,30 +36,31 @@ Task<Result<std::vector<std::string>>> ListUploads(const Checkpoint& backups, Ti
 Task<Status> SaveStep(Job job, Manifest& next) {
   CO_ASSIGN_OR_RETURN(const TreeEdit edit, co_await Compact(job));
   ApplyEdit(edit, next.tree);
-  co_return co_await SaveUnlessOvertaken(*job.base, next);
+  co_return co_await SaveInLittleRoom(*job.base, next);
 }
 
 }  // namespace
 
-Task<> DeleteUploads(const Checkpoint& last, Timestamp ticket) {
+Task<Error> Abandon(const Checkpoint& last, Timestamp ticket, Error error) {
   if (const auto own = co_await ListUploads(last, ticket, ticket); own.ok()) {
     std::ignore = co_await last.storage().store->Delete(*own);
   }
+  co_return co_await OvertakenOr(last, std::move(error));
 }
 
-Task<> KeepReserve(const Checkpoint& last) {
-  const uint64_t wanted = kLeastReserveBytes + 2 * Extent::Of(last.manifest().tree).manifest;
-  Filler reserve(*last.storage().store);
-  if (const Status listed = co_await reserve.List(); listed.ok() && reserve.bytes() < wanted) {
-    std::ignore =
-        co_await reserve.Add(2 * wanted - reserve.bytes(), Lane::kClient, Executor::Current());
-  }
+Task<Status> CheckSound(const Checkpoint& last) {
+  VerifyReport report;
+  TreeVerifier verifier(last.storage(), report);
+  const Manifest& manifest = last.manifest();
+  CO_RETURN_IF_ERROR(co_await verifier.CheckTree(manifest.tree, ManifestName(manifest.ref)));
+  if (report.damaged.empty()) co_return kOk;
+  co_return co_await OvertakenOr(
+      last, MakeError(ErrorCode::kCorrupt, "{}. Put it back, or back up to an empty store",
+                      report.damaged.begin()->second));
 }
 
 Task<Result<Backups>> ClearLeftovers(Backups before) {
   const Checkpoint& last = *before.checkpoint;
-  Filler reserve(*last.storage().store);
-  co_await reserve.Release(UINT64_MAX);
   const Manifest next = Renumbered(last.manifest());
   CO_ASSIGN_OR_RETURN(
       const auto leftovers,
@@ -69,19 +70,21 @@ Task<Result<Backups>> ClearLeftovers(Backups before) {
     CO_ASSIGN_OR_RETURN(const bool swept, co_await SweepIfUnrivalled(before));
     if (swept) co_return before;
   }
-  CO_RETURN_IF_ERROR(co_await SaveManifest(last.storage(), next));
+  CO_RETURN_IF_ERROR(co_await SaveInLittleRoom(last, next));
   co_return co_await Commit(before, next);
 }
 
-Task<Result<Backups>> CompactInSteps(Backups backups) {
+Task<Result<Backups>> CompactInSteps(Backups backups, size_t keep) {
   for (ByChore<size_t> failures;;) {
-    const CheckpointPtr last = backups.checkpoint;
+    const auto last = std::make_shared<const Checkpoint>(
+        backups.checkpoint->storage(), Keeping(backups.checkpoint->manifest(), keep));
     const Backlog backlog = BacklogOf(*last, Room::kShort);
     const auto* chore = std::ranges::find_if(kChoresInOrder, [&](Chore each) {
       return backlog[each] > 0 && failures[each] < kStepDivisors.size();
     });
     if (chore == kChoresInOrder.end()) co_return backups;
 
+    co_await KeepReserve(*last, ReserveFor::kRoots);
     Manifest next = Renumbered(last->manifest());
     const uint64_t usual = StepBytes(Extent::Of(next.tree), last->storage().tuning);
     const Job job{.base = last,
@@ -93,8 +96,8 @@ Task<Result<Backups>> CompactInSteps(Backups backups) {
     if (const Status saved = co_await SaveStep(job, next); saved.ok()) {
       CO_ASSIGN_OR_RETURN(backups, co_await Commit(backups, std::move(next)));
     } else {
-      co_await DeleteUploads(*last, job.ticket);
-      if (!saved.Is(ErrorCode::kFull)) co_return saved.error();
+      const Error cause = co_await Abandon(*last, job.ticket, saved.error());
+      if (cause.code != ErrorCode::kFull) co_return cause;
       ++failures[*chore];
     }
   }

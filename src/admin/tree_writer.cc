@@ -96,7 +96,9 @@ Status TreeWriter::Apply(const Result<TreeEdit>& edit) {
   RETURN_IF_ERROR(edit);
   Manifest manifest = checkpoint_->manifest();
   ApplyEdit(*edit, manifest.tree);
-  checkpoint_ = std::make_shared<const Checkpoint>(checkpoint_->storage(), std::move(manifest));
+  Storage storage = checkpoint_->storage();
+  storage.tuning.blob_bytes = ScaledBlobBytes(storage.tuning, Extent::Of(manifest.tree));
+  checkpoint_ = std::make_shared<const Checkpoint>(storage, std::move(manifest));
   return kOk;
 }
 

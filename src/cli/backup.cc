@@ -47,7 +47,7 @@ Action DefineBackup(CLI::App& command) {
       ->capture_default_str();
   command.add_option("--keep", options->backup.keep, "How many backups the store keeps")
       ->check(CLI::Range(size_t{1}, kMaxPins))
-      ->capture_default_str();
+      ->default_str(std::to_string(kBackupsKeptByDefault));
   command.add_flag("--not-a-copy", options->backup.not_a_copy,
                    "Go on if the cluster can no longer show that it made the last backup");
   AddDuration(command, "--save-every", options->backup.save_every,

@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kTablesInSmallTree = 32;
 constexpr uint64_t kLeastTableBytes = 512 * kKiB;
+constexpr uint64_t kLeastBlobBytes = 1 * kMiB;
 constexpr uint64_t kScarceStepsInTree = 16;
 // Smaller steps rewrite more, but every store pays for the reserve.
 constexpr uint64_t kMostScarceStepBytes = 128 * kMiB;
@@ -55,6 +56,10 @@ StorageTuning Scaled(StorageTuning tuning, const Extent& extent, Room room, uint
   const uint64_t fitting = (most_bytes - std::min(most_bytes, extent.largest_tables)) / 2;
   tuning.step_bytes = std::clamp<uint64_t>(fitting, 1, tuning.step_bytes);
   return tuning;
+}
+
+uint64_t ScaledBlobBytes(const StorageTuning& tuning, const Extent& extent) {
+  return std::max(Scaled(tuning, extent, Room::kAmple).table_bytes, kLeastBlobBytes);
 }
 
 uint64_t DrainBytes(const Extent& extent, const StorageTuning& tuning) {

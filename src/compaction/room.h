@@ -41,6 +41,10 @@ struct Extent {
 StorageTuning Scaled(StorageTuning tuning, const Extent& extent, Room room,
                      uint64_t most_bytes = kAnyBytes);
 
+// The size of the blobs of a backup or a restore. In little room, one that is much of the tree
+// could never be repacked.
+uint64_t ScaledBlobBytes(const StorageTuning& tuning, const Extent& extent);
+
 // Without ample room, the most that one pass moves out of blobs, and that one step writes in all.
 uint64_t DrainBytes(const Extent& extent, const StorageTuning& tuning);
 uint64_t StepBytes(const Extent& extent, const StorageTuning& tuning);

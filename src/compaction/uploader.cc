@@ -14,6 +14,7 @@ constexpr Duration kPatience = 5s;
 void Uploader::ScaleTablesFrom(const Extent& extent) {
   growing_ = extent;
   storage_.tuning.table_bytes = Scaled(unscaled_, extent, room_).table_bytes;
+  storage_.tuning.blob_bytes = ScaledBlobBytes(unscaled_, extent);
 }
 
 Task<Status> Uploader::Begin(ObjectKind kind, ObjectId id, Bytes bytes) {

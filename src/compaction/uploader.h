@@ -23,8 +23,8 @@ class Uploader {
   Room room() const { return room_; }
   ObjectId NewId() const { return {ticket_, Executor::Current().Random()}; }
 
-  // For rows whose size is not known ahead. Tables are sized as Scaled does, for this tree with all
-  // that has been uploaded so far.
+  // For rows whose size is not known ahead. Tables and blobs are scaled for this tree with all that
+  // has been uploaded so far.
   void ScaleTablesFrom(const Extent& extent);
 
   // Waits for room, and begins the upload. Fails if an earlier one failed.
