@@ -238,13 +238,13 @@ def test_only_one_command_gets_an_empty_store(serve, proxy, folder, tmp_path, ri
 @pytest.mark.parametrize("keep", [2, 1])
 def test_a_restore_outlasts_a_backup_that_moves_its_rows(serve, proxy, folder, tmp_path, keep):
     node, restored = serve(), tmp_path / "restored"
-    node.client().mset({f"old/{key}": os.urandom(1 << 19) for key in range(28)})
+    node.client().mset({f"old/{key}": os.urandom(1 << 16) for key in range(224)})
     back_up_directly(proxy, node)
     kept = node.call("GET", "old/0")[:100]
     (blob,) = (
         part.parents[1] for part in folder.glob("blobs/*/*/part.1") if kept in part.read_bytes()
     )
-    node.call("DEL", *(f"old/{key}" for key in range(1, 28)))
+    node.call("DEL", *(f"old/{key}" for key in range(1, 224)))
     for key in range(3):  # These come first, so the restore must go on from the middle.
         node.call("PUT", f"new/{key}", os.urandom(3 << 20))
     back_up_directly(proxy, node)
