@@ -10,8 +10,7 @@ Cost: a takeover from a leader of 0.3.0 needs `--panel-is-dead`; fresh reads wai
 
 **Fix.** A panel states its bound, and the tool refuses one that has none. A follower that gives no clock gets no seat.
 
-A second test found the same mistake in the wait after a reboot, so that too now needs the bound. A ledger entry of 0.3.0 is trusted as that release did, or a killed
-cluster could not be upgraded without an operator. So an image of a live 0.3.0 member's disk is still unsafe.
+A second test found the same mistake in the wait after a reboot, so that too now needs the bound. [A ledger entry of 0.3.0](image-of-an-old-members-disk.md) was trusted too far as well.
 
 The tool of 0.3.0 still does not wait, and nothing in a later node can make it.
 

@@ -50,11 +50,9 @@ class LedgerFile {
     ASSIGN_OR_RETURN(const std::string scope, ScopeOfLock(*file));
     ASSIGN_OR_RETURN(const bool had_this_lock, Has(*file, line + scope));
     if (had_this_lock) return Ended::kCertainly;
-    ASSIGN_OR_RETURN(const bool had_another, Has(*file, line + "  "));
-    if (had_another) return Ended::kProbably;
-    // 0.3.0 noted no scope, and no wait would end its panels.
+    // An entry of 0.3.0 has no scope.
     ASSIGN_OR_RETURN(const bool found, Has(*file, line));
-    return found ? Ended::kCertainly : Ended::kUnknown;
+    return found ? Ended::kProbably : Ended::kUnknown;
   }
 
  private:

@@ -63,7 +63,7 @@ TEST_F(LedgerTest, AnEntryFromAnotherBootOrDeviceProvesNoDeath) {
   }
   // As 0.3.0 wrote it.
   std::ofstream(cache_ / "ledger") << line << '\n';
-  EXPECT_EQ(Await(LedgerIn(cache_.path())->HasEnded(1)), Ended::kCertainly);
+  EXPECT_EQ(Await(LedgerIn(cache_.path())->HasEnded(1)), Ended::kProbably);
 }
 
 TEST_F(LedgerTest, OneThatWasDeletedIsMadeAgain) {
