@@ -1,6 +1,6 @@
 # A node on a copy of the store joined the original cluster
 
-State: fixed
+State: fixed, but for the copies that are listed below
 
 Cost: peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it
 
@@ -31,6 +31,11 @@ A test of the fix found that this hit the folder of `varve up`, which now stops 
 - One of a cluster that was stopped cleanly. That is how a store is moved, and only what the operator starts later makes it a fork.
 - An image of a whole disk, which keeps the inode.
 - One whose last leader ran 0.3.0, had yet to confirm its first batch, or started while MinIO's listing lacked `cluster`.
+
+On real processes, the first two each gave two clusters that both inserted one key. No fix can exist for an image. Mounted at the same path, it is byte for byte the disk after a power cut,
+where a node must lead without help, and a leader that is out of reach is as silent as a dead one. The device's number and the boot's id differ after a reboot too. A stopped copy is likewise a store that has moved.
+Demanding `--store-has-moved` for every move would only have the operator say so, and the original could still be started.
+The two tests named `..._do_not_both_take_writes` are expected to fail.
 
 Tests: `test_node_on_a_copy_does_not_lead_if_the_original_is_silent`, `test_node_on_a_copy_does_not_join_the_original` and `test_node_that_is_moved_to_an_old_copy_says_so` in
 `tests/e2e/durability/test_own_store.py`.

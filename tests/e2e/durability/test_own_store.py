@@ -3,10 +3,12 @@
 import contextlib
 import os
 import shutil
+import subprocess
 
 import pytest
 import redis
 from harness import PATIENCE, varve, wait_until
+from images import on_image, with_image
 from minio_server import BUCKET, running_minio
 
 
@@ -150,6 +152,47 @@ def test_node_on_a_copy_under_another_prefix_does_not_lead(start_cluster, tmp_pa
         with contextlib.suppress(shutil.Error):
             shutil.copytree(bucket / "original", bucket / "copy")
         expect_exit(cluster.add_node(wait=False, store=f"s3://{BUCKET}/copy"), "--store-has-moved")
+
+
+class ForkError(Exception):
+    """Two clusters with one id have each taken the same key."""
+
+
+def expect_one_cluster(nodes):
+    def inserts(node):
+        wait_until(lambda: not node.running or node.call("PUT", "ready", "yes"))
+        with contextlib.suppress(redis.RedisError):
+            return isinstance(node.call("INSERT", "lock", node.name), int)
+
+    if all(inserts(node) for node in nodes):
+        raise ForkError
+
+
+@pytest.mark.xfail(raises=ForkError, reason="the copy looks like a store that has moved")
+def test_a_stopped_cluster_and_its_copy_do_not_both_take_writes(start_cluster, store, tmp_path):
+    cluster = start_cluster(nodes=1, store=store)
+    original = cluster.leader()
+    original.stop()
+    shutil.copytree(store, tmp_path / "copy")
+    cluster.add_node(store=tmp_path / "copy")
+    original.start()
+    expect_one_cluster(cluster.nodes)
+
+
+@pytest.mark.xfail(raises=ForkError, reason="the image looks like the disk after a reboot")
+def test_a_cluster_and_an_image_of_its_disk_do_not_both_take_writes(start_cluster, tmp_path):
+    disk, image, point = (tmp_path / name for name in ("disk", "image", "point"))
+    subprocess.run(["mkfs.ext4", "-q", disk, "256M"], check=True)
+    on_image(disk, point, "init", "--store", point / "store")
+    cluster = start_cluster(nodes=0, store=point / "store")
+    original = cluster.add_node(prefix=with_image(disk, point))
+    wait_until(lambda: original.call("CHECKPOINT"))
+    original.pause()
+    subprocess.run(["sync", "-f", f"/proc/{original.process.pid}/root{point}"], check=True)
+    subprocess.run(["cp", disk, image], check=True)
+    cluster.add_node(prefix=with_image(image, point))
+    original.resume()
+    expect_one_cluster(cluster.nodes)
 
 
 @pytest.mark.parametrize("how", ["stopped and copied", "killed and renamed"])
