@@ -6,6 +6,7 @@
 #include "log/lease.h"
 #include "migration/close.h"
 #include "migration/old_log.h"
+#include "store/drives.h"
 
 namespace varve::format2 {
 namespace {
@@ -27,7 +28,7 @@ class Migration {
       log_.emplace(store_, cluster_, first_, root.confirmed);
     }
     for (bool closed = false;;) {
-      const Status was_whole = co_await store_.CheckWhole();
+      const Status was_whole = co_await drives_.Check();
       const Result<OldLog::End> end = co_await log_->ReadToEnd();
       CO_ASSIGN_OR_RETURN(const Root newest, co_await roots_.Newest());
       if (newest.cut_slot >= first_.slot) co_return std::nullopt;
@@ -36,11 +37,16 @@ class Migration {
       // Nothing but a miss shows where an open log ends.
       if (*end == OldLog::End::kOpen) {
         CO_RETURN_IF_ERROR(was_whole);
-        CO_RETURN_IF_ERROR(co_await store_.CheckWhole());
+        CO_RETURN_IF_ERROR(co_await drives_.Check());
       }
       CO_RETURN_IF_ERROR(NoteEnd());
       if (*end == OldLog::End::kFenced && closed) break;
       // Whoever wrote the fence has waited.
+      if (*end == OldLog::End::kOpen && watched_ != end_) {
+        CO_RETURN_IF_ERROR(co_await drives_.AwaitFreshReport());
+        watched_ = end_;
+        continue;
+      }
       if (*end == OldLog::End::kOpen && Now() < lease_over_at_) {
         co_await SleepUntil(lease_over_at_);
         continue;
@@ -72,6 +78,8 @@ class Migration {
   const LogPosition first_;
   std::optional<OldLog> log_;
   std::optional<LogPosition> end_;
+  DriveWatch drives_{store_};
+  std::optional<LogPosition> watched_;  // The end that a fresh report has followed.
   Instant lease_over_at_;
 };
 

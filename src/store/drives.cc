@@ -9,6 +9,8 @@
 namespace varve {
 namespace {
 
+// MinIO keeps a drive's id for a second, and the state that it finds by that for another.
+constexpr Duration kReportLag = 2250ms;
 // MinIO itself tries a partial write again after this long, which covers any shorter outage.
 constexpr Duration kReportInterval = 1s;
 // A server of a pool can take 15 s to use a drive that another already reports as back.
@@ -42,12 +44,33 @@ Task<> HealAll(Store& store) {
 }  // namespace
 
 Task<Status> Store::CheckWhole() {
-  CO_ASSIGN_OR_RETURN(const DriveReport report, co_await ReportDrives());
-  if (report.away == 0) co_return kOk;
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "{} of MinIO's drives are away, which can hide what was written last. Bring "
-                      "them back, or replace them",
-                      report.away);
+  DriveWatch watch(*this);
+  co_return co_await watch.Check();
+}
+
+Task<Status> DriveWatch::Check() {
+  CO_ASSIGN_OR_RETURN(const DriveReport report, co_await store_.ReportDrives());
+  const DriveReport before = std::exchange(last_, report).value_or(report);
+  if (report.away > 0) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "{} of MinIO's drives are away, which can hide what was written last. "
+                        "Bring them back, or replace them",
+                        report.away);
+  }
+  if (report.errors == before.errors) co_return kOk;
+  co_return Error{ErrorCode::kUnavailable,
+                  "a drive of MinIO's is failing, which can hide what was written last"};
+}
+
+Task<Status> DriveWatch::AwaitFreshReport() {
+  CO_RETURN_IF_ERROR(co_await Check());
+  const Instant fresh_at = Now() + kReportLag;
+  for (bool fresh = last_->drives <= 1; !fresh;) {
+    co_await Sleep(250ms);
+    fresh = Now() >= fresh_at;
+    CO_RETURN_IF_ERROR(co_await Check());
+  }
+  co_return kOk;
 }
 
 Task<> HealNewest(Store& store) {

@@ -1,13 +1,29 @@
-// What follows from MinIO's account of its drives. None of it does anything in a store that reports
-// fewer than two.
+// What follows from MinIO's account of its drives.
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/task.h"
 #include "store/store.h"
 
 namespace varve {
+
+// For the end of a log that an earlier release wrote, which only a miss can show. Take one miss
+// just before AwaitFreshReport, and a later one between two checks.
+class DriveWatch {
+ public:
+  explicit DriveWatch(Store& store) : store_(store) {}
+
+  // Fails with kUnavailable if a drive is reported away, or has had an error since the last check.
+  Task<Status> Check();
+  // Keeps checking for as long as MinIO may take to report a drive. A lone one hides nothing.
+  Task<Status> AwaitFreshReport();
+
+ private:
+  Store& store_;
+  std::optional<DriveReport> last_;
+};
 
 // An object that MinIO wrote while drives were away may have no redundancy, and it gets that back
 // only when it is asked for, once all have returned. This asks for the store's newest objects.

@@ -38,6 +38,16 @@ class Release:
         return rows
 
 
+def split_off_last_slots(store, directory):
+    """Copies a store into two folders, of which the second has its last three slots."""
+    early, late = shutil.copytree(store, directory / "early"), directory / "late"
+    last_slots = sorted({path.name[:16] for path in early.glob("log/*/*")})[-3:]
+    for slot in last_slots:
+        for path in list(early.glob(f"log/*/{slot}*")):
+            os.renames(path, late / path.relative_to(early))
+    return early, late
+
+
 def upload(directory, prefix, settings):
     command = ["curl", "-fsS", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u"]
     command.append("{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format(**settings))

@@ -15,7 +15,7 @@ import pytest
 import redis
 from harness import varve, wait_until
 from minio_server import BUCKET, running_minio
-from release_data import Release, rows_at, upload
+from release_data import Release, rows_at, split_off_last_slots, upload
 from rig.processes import wait_for
 from small_disk import mounted_tmpfs
 
@@ -114,11 +114,7 @@ def test_a_new_leader_waits_for_records_that_are_out_of_sight(pool, start_cluste
 def test_an_upgrade_waits_for_records_that_are_out_of_sight(pool, start_cluster, tmp_path, version):
     drives = pool(5, parity=2)  # With three, a listing would show them.
     whole = Release(version, tmp_path) / "cut-short"
-    early, late = shutil.copytree(whole, tmp_path / "early"), tmp_path / "late"
-    last_slots = sorted({path.name[:16] for path in early.glob("log/*/*")})[-3:]
-    for slot in last_slots:
-        for path in list(early.glob(f"log/*/{slot}*")):
-            os.renames(path, late / path.relative_to(early))
+    early, late = split_off_last_slots(whole, tmp_path)
     upload(early, f"{BUCKET}/old", os.environ)
     with drives.away(0, 1):
         upload(late, f"{BUCKET}/old", os.environ)
