@@ -500,3 +500,10 @@ def test_no_row_is_skipped_for_a_cell_beside_its_key(tool, prefix, note):
 def test_a_row_after_a_blank_line_is_imported_whatever_follows(tool, prefix, end):
     tool("import", "--key=id", "--prefix", prefix, data=b"id,a\n1,x\n\n2,y\n" + end, check=False)
     assert list(stored(tool, prefix)) == ["1", "2"]
+
+
+def test_ditto_marks_between_tabs_swallow_no_rows(tool, prefix):
+    data = 'id\tnote\n1\t"a\nb"\n2\t"\n3\tc\n4\t"\n'
+    done = tool("import", "--key=id", "--prefix", prefix, data=data, check=False)
+    assert (done.returncode, b"line 4: a quote" in done.stderr) == (2, True)
+    assert list(stored(tool, prefix)) == ["1"]
