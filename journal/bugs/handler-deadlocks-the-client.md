@@ -2,7 +2,7 @@
 
 State: fixed
 
-Cost: none
+Cost: threads that leave a node at once can skip the next in turn
 
 **Found by** a model-made test of the Python client.
 
@@ -10,6 +10,8 @@ Cost: none
 
 **Cause.** The handler ran while its own thread held one of the client's locks.
 
-**Fix.** Both locks are reentrant, and what they guard stays whole wherever a handler can run.
+**What failed.** Reentrant locks cured that. But in Python 3.14 a handler's exception can come after `with` has taken a lock and before its block, which left other threads hung.
 
-**Test.** `test_a_handler_may_use_the_client_that_it_interrupts`.
+**Fix.** Both locks are gone. The newest timestamp is the greatest of a set, and the router works on copies. The lock [around OpenSSL](fork-inside-openssl.md) is taken inside a `try`.
+
+**Test.** `test_a_call_that_is_stopped_at_any_line_holds_up_no_other`.

@@ -2,6 +2,7 @@
 
 import signal
 import socket
+import sys
 import threading
 
 import pytest
@@ -21,6 +22,8 @@ class OutOfTimeError(Exception):
         (lambda db: db.put("k", "v"), KeyboardInterrupt),
         (lambda db: db.put("k", "v"), OutOfTimeError),
         (lambda db: db.put("k", "v"), TimeoutError),
+        (lambda db: db.put("k", "v"), varve.ConflictError),
+        (lambda db: db.execute("INCR", "k"), varve.LaggingError),
         (lambda db: db.config_set("retention", "20s"), OutOfTimeError),
     ],
 )
@@ -36,9 +39,11 @@ def test_an_interrupted_call_ends_only_once_its_deadline_has_passed(call, interr
         ended.wait(PATIENCE)
 
     signal.signal(signal.SIGUSR1, raise_it)
+    # One of Varve's own errors would say that nothing was applied.
+    raised = varve.UnknownOutcomeError if issubclass(interrupt, varve.VarveError) else interrupt
     with stand_in() as relay:
         relay.script = interrupt_and_hold
-        with varve.connect(relay.address) as db, pytest.raises(interrupt):
+        with varve.connect(relay.address) as db, pytest.raises(raised):
             call(db)
         now = relay.clock()
         ended.set()
@@ -93,17 +98,26 @@ def test_a_handlers_timeout_is_not_taken_for_the_sockets(request, monkeypatch, k
         pytest.fail("the handler's exception was lost")
 
 
-def test_a_handler_may_use_the_client_that_it_interrupts(echoing):
-    db, _ = echoing
-    rows = []
+def test_a_call_that_is_stopped_at_any_line_holds_up_no_other(echoing):
+    """A handler may stop it there, and a fork does so for ever."""
+    db, relay = echoing
+    lines, values = set(), []
 
-    def call_within_a_call():
-        with db._session.seen._lock, db._session._router._lock:
-            rows.append(db.get("a").value)
-            db.close()
+    def read_meanwhile(frame, *_):
+        line = frame.f_globals.get("__name__", ""), frame.f_lineno
+        if line[0].startswith("varve.") and line not in lines:
+            lines.add(line)
+            other = threading.Thread(target=lambda: values.append(db.get("b").value), daemon=True)
+            other.start()
+            other.join(PATIENCE)
+            assert values == [b"b"] * len(lines), line
+        return read_meanwhile
 
-    thread = threading.Thread(target=call_within_a_call, daemon=True)
-    thread.start()
-    thread.join(PATIENCE)
-    db._session._router._make_lock()  # Or a failure would hang the client's close.
-    assert (rows, thread.is_alive()) == ([b"a"], False)
+    refusals = {b"a": b"-LAGGING once"}
+    relay.script = lambda words: refusals.pop(words[2], ROW % words[2])
+    sys.settrace(read_meanwhile)
+    try:
+        assert db.get("a", "RECENT").value == b"a"
+    finally:
+        sys.settrace(None)
+    assert {"varve._router", "varve._high_water"} <= {name for name, _ in lines}

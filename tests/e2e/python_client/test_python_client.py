@@ -132,7 +132,7 @@ def test_error_words_become_exceptions(db, key):
         db.put("k" * 4097, "")
     with pytest.raises(TypeError):
         db.put(key, None)
-    for command in ("multi", b"MULTI", "SELECT 1"):
+    for command in ("multi", b"MULTI", "SELECT 1", "client setname require-multi"):
         with pytest.raises(ValueError, match="redis"):
             db.execute(command)
     assert db.execute("INCRBY", key, 5) == 5

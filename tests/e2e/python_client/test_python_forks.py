@@ -153,11 +153,6 @@ def test_threads_that_fork_at_once_agree_on_who_shares_a_pin(monkeypatch):
     assert sharers.all_left(PATIENCE)
 
 
-def test_a_child_needs_no_lock_that_was_held_at_the_fork(db):
-    with db._session._router._lock, child(db.close):
-        pass
-
-
 def pin_of(db, snapshot):
     return next((pin for pin in db.pins() if pin.ts == snapshot.ts), None)
 

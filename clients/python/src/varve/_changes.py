@@ -22,13 +22,15 @@ _CHANGES = frozenset(
 )
 
 
+def subcommand(arguments: Sequence[Word]) -> str:
+    """In upper case."""
+    word = arguments[0] if arguments else ""
+    return (word.decode(errors="replace") if isinstance(word, bytes) else str(word)).upper()
+
+
 def is_change(name: str, arguments: Sequence[Word]) -> bool:
     """Whether the command of that upper-case name may change the cluster."""
-    if name == "CONFIG":
-        return any(
-            isinstance(w, str | bytes) and w.upper() in ("SET", b"SET") for w in arguments[:1]
-        )
-    return name in _CHANGES
+    return subcommand(arguments) == "SET" if name == "CONFIG" else name in _CHANGES
 
 
 def change(

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 from ._link import DOUBTFUL, Limit, Link
-from .errors import LateError, VarveError
+from .errors import LateError, UnknownOutcomeError, VarveError
 from .values import Word
 
 # A token outlives its write's deadline by more than this.
@@ -22,6 +22,10 @@ _SLACK_SECONDS = 3
 class _Copy(NamedTuple):
     deadline: int
     passed_by: float  # On the monotonic clock.
+
+
+class _Stray(BaseException):
+    """Takes a signal handler's VarveError, its cause, past code that would see a verdict in it."""
 
 
 class Deadlines:
@@ -47,12 +51,15 @@ class Deadlines:
 
         try:
             return link.exchange(connection, words, limit, choose)
-        except LateError:
-            link.clock.expire()
-            raise
         except BaseException as error:
-            if isinstance(error, DOUBTFUL) or not isinstance(error, VarveError):
+            refused = isinstance(error, VarveError) and not isinstance(error, DOUBTFUL)
+            stray = refused and getattr(error, "_connection_id", 0) != id(connection)
+            if stray or not refused:
                 self._in_doubt += [copy for copy in sent if copy.deadline]
+            if stray:
+                raise _Stray from error
+            if isinstance(error, LateError):
+                link.clock.expire()
             raise
 
     @contextlib.contextmanager
@@ -62,13 +69,19 @@ class Deadlines:
             yield
         except VarveError:
             raise
+        except _Stray as stray:
+            self.outwait()
+            cause = stray.__cause__
+            raise UnknownOutcomeError(f"a signal handler ended the call: {cause}") from cause
         except BaseException:
             self.outwait()
             raise
 
     def outwait(self) -> None:
         """Returns once a LATEST read settles whether any copy has committed."""
-        time.sleep(self.seconds_in_doubt())
+        while seconds := self.seconds_in_doubt():
+            with contextlib.suppress(VarveError):  # A handler's would pass for the verdict.
+                time.sleep(seconds)
 
     def seconds_in_doubt(self) -> float:
         """How much longer a copy that got no verdict may commit."""

@@ -220,7 +220,9 @@ class Link:
             # A node closes the connection after a request that it cannot parse.
             closing = str(error).startswith("Protocol error")
             reusable = isinstance(error, redis.ResponseError) and not closing
-            raise self._translate(error, NoReplyError) from None
+            refusal = self._translate(error, NoReplyError)
+            refusal._connection_id = id(connection)
+            raise refusal from None
         finally:
             if reusable and not self._closed and connection.socket_timeout == self._access.timeout:
                 if limit:

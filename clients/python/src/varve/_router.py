@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
@@ -10,7 +9,6 @@ from typing import Any
 from . import errors
 from ._attempts import Attempts
 from ._connection import Access
-from ._forks import in_child
 from ._link import DOUBTFUL, Identity, Limit, Link, NoReplyError, is_own
 from .values import Word, parse_nodes
 
@@ -40,7 +38,11 @@ class ClosedError(ValueError):
 
 
 class Router:
-    """Stays with one node for as long as it answers. Any thread may use it."""
+    """Stays with one node for as long as it answers. Any thread may use it.
+
+    It has no lock, which a signal handler or a fork could leave held. A race can only change which
+    node is tried next.
+    """
 
     def __init__(
         self,
@@ -52,8 +54,6 @@ class Router:
         self._access = access
         self._identity = identity or Identity()
         self._given = frozenset(addresses)
-        self._make_lock()
-        in_child(self, Router._make_lock)
         self._links = {address: Link(address, access, self._identity) for address in addresses}
         for address in advertised:
             self._links[address].advertised = True
@@ -176,14 +176,9 @@ class Router:
         return Router([self._current.address, *links], self._access, self._identity, advertised)
 
     def close(self) -> None:
-        with self._lock:
-            self._closed = True
-            for link in list(self._links.values()):
-                link.close()
-
-    def _make_lock(self) -> None:
-        """It guards changes to the links. A child's may be held by a thread that it lacks."""
-        self._lock = threading.RLock()  # A signal handler may use the client too.
+        self._closed = True
+        for link in list(self._links.values()):
+            link.close()
 
     def _share(self, attempts: Attempts, tried: set[Link], limit: Limit | None) -> float:
         """How long a new connection may take, so that silent nodes leave time to try every one."""
@@ -194,15 +189,14 @@ class Router:
         return min(max(share, _LEAST_GREETING_SECONDS), self._access.timeout)
 
     def _leave(self, failed: Link) -> None:
-        with self._lock:
-            if failed.referral:
-                self._add(failed.referral)
-            if self._current is failed:
-                self._current = self._after(failed)
-                self._next_discovery = 0.0
-                self._left_out_since.clear()
-                if self._current is not failed:
-                    failed.drop_idle()
+        if failed.referral:
+            self._add(failed.referral)
+        if self._current is failed:
+            self._current = self._after(failed)
+            self._next_discovery = 0.0
+            self._left_out_since.clear()
+            if self._current is not failed:
+                failed.drop_idle()
 
     def _after(self, failed: Link) -> Link:
         """The next in turn, or the balancer after a node that a firewall may be hiding."""
@@ -210,7 +204,7 @@ class Router:
         for link in links:
             if link.accepts and not link.advertised and not failed.accepts:
                 return link
-        place = links.index(self._in_turn if self._in_turn in links else failed)
+        place = next((links.index(last) for last in (self._in_turn, failed) if last in links), 0)
         later = links[place + 1 :] + links[: place + 1]
         self._in_turn = next((link for link in later if link is not failed), failed)
         return self._in_turn
@@ -231,20 +225,19 @@ class Router:
     def _discover(self, link: Link, connection: Any, limit: Limit | None = None) -> None:
         nodes = parse_nodes(link.exchange(connection, ["NODES"], limit))
         listed = {node.address for node in nodes}
-        with self._lock:
-            now = time.monotonic()
-            self._next_discovery = now + _DISCOVERY_SECONDS
-            for node in nodes:
-                self._add(node.address)
-            left_out = self._links.keys() - listed - self._given - {self._current.address}
-            if not any(node.role == "leader" for node in nodes):  # The node is cut off, or new.
-                left_out.clear()
-            self._left_out_since = {
-                address: self._left_out_since.get(address, now) for address in left_out
-            }
-            for address, since in self._left_out_since.copy().items():
-                if now - since > _FORGET_SECONDS and (gone := self._links.pop(address, None)):
-                    gone.close()
+        now = time.monotonic()
+        self._next_discovery = now + _DISCOVERY_SECONDS
+        for node in nodes:
+            self._add(node.address)
+        left_out = self._links.copy().keys() - listed - self._given - {self._current.address}
+        if not any(node.role == "leader" for node in nodes):  # The node is cut off, or new.
+            left_out.clear()
+        self._left_out_since = {
+            address: self._left_out_since.get(address, now) for address in left_out
+        }
+        for address, since in self._left_out_since.copy().items():
+            if now - since > _FORGET_SECONDS and (gone := self._links.pop(address, None)):
+                gone.close()
 
 
 def _nothing() -> None:

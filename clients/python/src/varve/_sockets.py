@@ -6,6 +6,10 @@ import socket
 import ssl
 import threading
 import time
+from collections.abc import Callable
+from typing import TypeVar
+
+_Result = TypeVar("_Result")
 
 # OpenSSL works without the GIL, under locks of its own that a forked child would never see freed.
 _no_fork = threading.RLock()
@@ -27,9 +31,11 @@ def secure(
     opened: socket.socket, host: str, authority: str | None, seconds: float
 ) -> ssl.SSLSocket:
     """Takes over `opened`. A fork waits for each step of the handshake, but not for the network."""
-    with _no_fork:
-        context = ssl.create_default_context(cafile=authority)
-        secured = context.wrap_socket(opened, server_hostname=host, do_handshake_on_connect=False)
+    secured = _between_forks(
+        lambda: ssl.create_default_context(cafile=authority).wrap_socket(
+            opened, server_hostname=host, do_handshake_on_connect=False
+        )
+    )
     end = time.monotonic() + seconds
     try:
         secured.settimeout(0)
@@ -46,10 +52,21 @@ def secure(
 def _shake_hands(secured: ssl.SSLSocket) -> int:
     """The event that the handshake now waits for, or 0 once it is done."""
     try:
-        with _no_fork:
-            secured.do_handshake()
+        _between_forks(secured.do_handshake)
     except ssl.SSLWantReadError:
         return selectors.EVENT_READ
     except ssl.SSLWantWriteError:
         return selectors.EVENT_WRITE
     return 0
+
+
+def _between_forks(work: Callable[[], _Result]) -> _Result:
+    # In Python 3.14, a signal handler's exception can come between a `with` and its block.
+    try:
+        _no_fork.acquire()
+        return work()
+    finally:
+        try:  # noqa: SIM105  A handler could also run inside `suppress`.
+            _no_fork.release()
+        except RuntimeError:  # It was interrupted while it waited.
+            pass

@@ -23,8 +23,14 @@ _SECONDS_PER_MIB = 40 / 64
 def write(router: Router, words: list[Word], token: Data | None, patience: float) -> int:
     """The commit timestamp. Whatever it raises, no copy lands after a later LATEST read."""
     deadlines = Deadlines()
-    with deadlines.holding_interrupts():
-        return _send_copies(router, words, token, patience, deadlines)
+    own_token = token is None
+    token = secrets.token_hex(16) if token is None else token
+    try:
+        with deadlines.holding_interrupts():
+            return _send_copies(router, words, token, patience, deadlines, own_token=own_token)
+    except errors.UnknownOutcomeError as unknown:
+        unknown.token = token
+        raise
 
 
 def transfer_seconds(words: list[Word]) -> float:
@@ -34,10 +40,14 @@ def transfer_seconds(words: list[Word]) -> float:
 
 
 def _send_copies(
-    router: Router, words: list[Word], token: Data | None, patience: float, deadlines: Deadlines
+    router: Router,
+    words: list[Word],
+    token: Data,
+    patience: float,
+    deadlines: Deadlines,
+    *,
+    own_token: bool,
 ) -> int:
-    own_token = token is None
-    token = secrets.token_hex(16) if token is None else token
     words = [*words, "TOKEN", token]
     extra_seconds = transfer_seconds(words)
     # The caller's token may be from an earlier call, which then began up to 60 s ago.
@@ -63,11 +73,9 @@ def _send_copies(
         if spent:
             raise refusal
     deadlines.outwait()
-    unknown = errors.UnknownOutcomeError(
+    raise errors.UnknownOutcomeError(
         f"the write may or may not have committed; its last copy got: {refusal}"
-    )
-    unknown.token = token
-    raise unknown from refusal
+    ) from refusal
 
 
 def _spend(router: Router, token: Data, attempts: Attempts) -> bool:

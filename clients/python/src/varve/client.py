@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
-from ._changes import is_change
+from ._changes import is_change, subcommand
 from ._connection import Access
 from ._paging import PageQuery, parse_rows
 from ._router import LONGEST_READ_SECONDS, Router
@@ -214,7 +214,7 @@ class Client:
         first, *rest = os.fsencode(command).split() or [b""]
         name = first.decode(errors="replace").upper()
         words: list[Word] = [name, *rest, *arguments]
-        if name in _STATEFUL:
+        if name in _STATEFUL or (name, subcommand(words[1:])) == ("CLIENT", "SETNAME"):
             raise ValueError(f"{name} needs a connection of its own: use redis.Redis for it")
         if is_change(name, words[1:]):
             seconds = _HANDOVER_SECONDS if name == "STEPDOWN" else transfer_seconds(words)
