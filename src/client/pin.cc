@@ -1,6 +1,7 @@
 #include "client/pin.h"
 
 #include <absl/strings/match.h>
+#include <spdlog/spdlog.h>
 
 #include "base/async.h"
 
@@ -42,6 +43,11 @@ Task<> Pin::Renew(Timestamp ts) {
     if (reply.Is(ErrorCode::kUnavailable)) reply = co_await client_.Call(renewal);
     if (reply.ok()) expiry_ = asked + lifetime_;
     if (!reply.Is(ErrorCode::kNoPin)) continue;
+    if (held()) {
+      spdlog::warn("pin {} has been removed, so {} stays readable only within the retention", id_,
+                   ts.value);
+      co_return;
+    }
     // The pin has lapsed, but the horizon may not have passed its timestamp yet.
     if ((co_await Place(client, fmt::to_string(ts.value))).Is(ErrorCode::kTooOld)) co_return;
   }

@@ -8,7 +8,8 @@ namespace varve::client {
 
 // Keeps one timestamp readable on every node, by renewing a pin for as long as it lives. The
 // renewals use connections of their own, so they wait behind no page. A pin that is destroyed
-// without Release expires within its lifetime.
+// without Release expires within its lifetime. One that may have lapsed is taken again, but an
+// operator's UNPIN is final.
 class Pin {
  public:
   explicit Pin(Client& client, std::chrono::seconds lifetime = 60s)

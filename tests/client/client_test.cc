@@ -5,6 +5,7 @@
 #include <array>
 #include <list>
 #include <set>
+#include <thread>
 
 #include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
@@ -381,6 +382,7 @@ TEST_F(ClientTest, PinIsRenewedOnAnotherConnectionAndTakenAgainIfItLapsed) {
   Client client({node.address()}, {});
   Pin pin(client, 1s);
   ASSERT_TRUE(Await(pin.Take("LATEST")).ok());
+  std::this_thread::sleep_for(1s);  // The loop stands still for all of the pin's life.
   for (const Instant end = Now() + 30s; node.requests().size() < 4 && Now() < end;) {
     Await(Sleep(10ms));
   }
