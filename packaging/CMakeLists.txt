@@ -2,7 +2,12 @@ include(GNUInstallDirs)
 
 install(TARGETS varve COMPONENT program)
 install(FILES ../README.md ../CHANGELOG.md ../LICENSE TYPE DOC COMPONENT program)
-install(DIRECTORY ../docs TYPE DOC COMPONENT program)
+# The manual, and all that it links to.
+install(DIRECTORY ../docs ../journal TYPE DOC COMPONENT program)
+install(FILES ../tests/audit/promises.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/tests/audit
+        COMPONENT program)
+install(DIRECTORY ../clients/python/examples DESTINATION ${CMAKE_INSTALL_DOCDIR}/clients/python
+        COMPONENT program PATTERN __pycache__ EXCLUDE)
 
 # These name absolute paths and a system user, so only the Debian package has them.
 install(FILES varve.service DESTINATION /lib/systemd/system COMPONENT service EXCLUDE_FROM_ALL)

@@ -1,6 +1,7 @@
 """What `cmake --install` and the Debian package deliver, run from outside the checkout."""
 
 import os
+import re
 import shlex
 import subprocess
 
@@ -27,6 +28,18 @@ def test_an_installed_program_runs_a_cluster(tmp_path, free_port):
     with running_up(tmp_path, free_port, program=prefix / "bin/varve"):
         assert redis.Redis("127.0.0.1", free_port).set("shipment/7", "loaded")
         assert redis.Redis("127.0.0.1", free_port + 2).get("shipment/7") == b"loaded"
+
+
+def test_the_installed_manual_has_no_dead_link(tmp_path):
+    run("cmake", "--install", BINARY.parent, "--prefix", tmp_path)
+    manual = tmp_path / "share/doc/varve"
+    targets = [
+        page.parent / link
+        for page in [*manual.glob("*.md"), *manual.glob("docs/*.md")]
+        for link in re.findall(r"\]\(([\w./-]+)[#)]", page.read_text())
+    ]
+    assert manual / "docs/operations.md" in targets
+    assert [target for target in targets if not target.exists()] == []
 
 
 def test_the_packaged_service_runs_a_node(tmp_path, free_port):
