@@ -209,6 +209,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
         ports.self, tuning);
   });
   ServerOptions server = options_.server;
+  server.cut_off_from_store = [this] { return reach_.cut_off(); };
   CO_ASSIGN_OR_RETURN(server.origin, co_await OutwaitOutage<std::optional<Origin>>(*store_, [&] {
                         return LoadOrigin(*store_, identity.id);
                       }));
@@ -224,6 +225,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   if (note_) watches_.Spawn(KeepNote(/*checked=*/note_is_read));
   watches_.Spawn(
       WatchOldPeers(*owned_store_, *old_peers, [this] { return node_->view()->leading; }));
+  watches_.Spawn(reach_.Watch(*owned_store_, *node_));
   co_await AwaitReplay(*node_);
 
   // Until now clients were refused, and so went elsewhere. A write that had waited at the port for
@@ -277,6 +279,7 @@ Status NodeProcess::CheckReady() const {
     return Error{ErrorCode::kUnavailable, "certificate expired"};
   }
   if (node_->view()->Unvouched(Now()) > kMaxLag) return Error{ErrorCode::kLagging, "lagging"};
+  if (reach_.cut_off()) return Error{ErrorCode::kUnavailable, "store unreachable"};
   has_indexes_ = has_indexes_ || node_->view()->checkpoint->indexed();
   if (!has_indexes_ || !cache_->stocked()) return Error{ErrorCode::kUnavailable, "warming"};
   return kOk;

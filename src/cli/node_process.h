@@ -7,6 +7,7 @@
 #include "catalog/identity.h"
 #include "cli/node_ports.h"
 #include "cli/serve_options.h"
+#include "cli/store_reach.h"
 #include "cluster/node.h"
 #include "custody/confirmed_note.h"
 #include "custody/owned_store.h"
@@ -69,6 +70,7 @@ class NodeProcess {
   Ride ride_;  // Of a follower's protocol, on a serving thread.
   std::unique_ptr<Store> store_;
   std::optional<OwnedStore> owned_store_;
+  StoreReach reach_;
   std::unique_ptr<TcpTransport> transport_;
   std::unique_ptr<Cache> cache_;
   std::unique_ptr<ReadAheadPool> read_ahead_;

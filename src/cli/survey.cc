@@ -32,6 +32,13 @@ NodeReport ReportOf(const client::NodeEntry& node, const std::string& cluster_id
           /*impostor=*/true};
 }
 
+void DiagnoseReads(const NodeReport& node, std::vector<std::string>& problems) {
+  if (node.lagging()) problems.push_back(node.name + " is lagging");
+  if (node.info->Text("varve_store") == "unreachable") {
+    problems.push_back(node.name + " cannot read the store");
+  }
+}
+
 void Diagnose(ClusterReport& report) {
   int leaders = 0;
   std::set<std::string> store_states;
@@ -47,7 +54,7 @@ void Diagnose(ClusterReport& report) {
                         : node.name + " does not answer");
       continue;
     }
-    if (node.lagging()) report.problems.push_back(node.name + " is lagging");
+    DiagnoseReads(node, report.problems);
     if (node.info->Text("varve_role") == "leader") ++leaders;
     if (awaited.empty()) awaited = node.info->Text("varve_awaited_nodes");
     if (!node.lagging()) store_states.insert(node.info->Text("varve_store"));

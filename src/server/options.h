@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -17,6 +18,8 @@ struct ServerOptions {
   size_t buffer_bytes = 1 * kGiB;
   // For INFO, from which `varve backup` learns that this cluster may take over a backup store.
   std::optional<Origin> origin;
+  // For INFO. Any thread may call it.
+  std::function<bool()> cut_off_from_store = [] { return false; };
 };
 
 }  // namespace varve

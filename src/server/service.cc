@@ -105,7 +105,8 @@ const char* ReadProof(const Node& node, const View& view) {
   return view.panel ? "deputies" : "store";
 }
 
-std::string StoreState(const View& view) {
+std::string StoreState(const Service& service, const View& view) {
+  if (service.options.cut_off_from_store()) return "unreachable";
   if (view.state->store_full) return "full";
   return view.LogHasStalled(Now()) ? "stalled" : "ok";
 }
@@ -157,7 +158,8 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   varve.Add("varve_checkpoint_ts", view->checkpoint->cut_ts().value, "Where that checkpoint ends");
   varve.Add("varve_checkpoints_adopted", node.checkpoints_adopted(), "Pickups", true);
   varve.Add("varve_ingest_bytes", view->ingest_bytes(), "Memory held by ingest");
-  varve.Add("varve_store", StoreState(*view), "Whether the store takes writes");
+  varve.Add("varve_store", StoreState(service, *view),
+            "Whether the store answers and takes writes");
   AddBudget(node.allowance(), varve);
   AddPins(*view, varve);
 }
