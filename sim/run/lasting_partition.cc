@@ -4,9 +4,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/codec.h"
-#include "log/batch.h"
-
 namespace varve::sim {
 namespace {
 
@@ -14,18 +11,6 @@ constexpr Duration kStayTime = 15s;
 
 // The promise in docs/guarantees.md.
 Duration TimeToSettle(Duration latency) { return 10s + (latency > 300ms ? 20 * latency : 0s); }
-
-// How many rounds of creates it takes to write a batch that holds the cluster's state. A real node
-// needs one, but some plans have records of a few dozen bytes.
-int64_t RoundsForState(Stage& stage) {
-  const size_t bytes = Encode(Batch{.state = *stage.Leader().view()->state}).size();
-  size_t rounds = 1;
-  for (const NodeOptions& node : stage.plan.nodes) {
-    const size_t in_flight = node.tuning.record_bytes * node.tuning.records_in_flight;
-    rounds = std::max(rounds, (bytes + in_flight - 1) / in_flight);
-  }
-  return static_cast<int64_t>(rounds);
-}
 
 // Faults that hold for as long as it lives: cut links, dead nodes, and a store that some nodes have
 // lost and that may be slow for all.
@@ -60,10 +45,7 @@ class LastingPartition {
   void Check() {
     const auto is_sound = std::bind_front(&LastingPartition::IsSound, this);
     if (std::ranges::none_of(stage_.machines, is_sound)) return;
-    // The old leader may have two batches ahead of its handover, and the new one writes its first.
-    constexpr int kBatches = 4;
-    const Duration latency = stage_.store().conditions().most_latency;
-    const Duration limit = TimeToSettle(latency) + kBatches * (rounds_ - 1) * latency;
+    const Duration limit = TimeToSettle(stage_.store().conditions().most_latency);
     stage_.world().RunFor(limit);
     const Machine& leader = stage_.Leader();
     const bool leads = leader.serving() && leader.view()->leading && !disabled_.contains(&leader);
@@ -84,7 +66,6 @@ class LastingPartition {
   // The rule is for a cluster that runs on such a store, so it gets time to adapt.
   void SlowStore(Duration latency) {
     spdlog::info("FAULT: the store takes up to {} ms", latency / 1ms);
-    rounds_ = RoundsForState(stage_);
     stage_.store().conditions().most_latency = latency;
     stage_.store().conditions().least_latency = latency * stage_.random().OneOf({5, 9}) / 10;
     stage_.world().RunFor(2 * TimeToSettle(latency));
@@ -141,7 +122,6 @@ class LastingPartition {
   }
 
   Stage& stage_;
-  int64_t rounds_ = 1;  // For a batch. Counted only on a slow store.
   std::set<std::pair<const Machine*, const Machine*>> cuts_;
   std::set<const Machine*> disabled_;
 };

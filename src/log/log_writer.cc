@@ -54,24 +54,25 @@ std::optional<Instant> LogWriter::oldest_attempt() const {
   return unconfirmed_.front().confirmation.began;
 }
 
-void LogWriter::Append(const Bytes& batch, Duration lease) {
-  Split(batch, lease);
+void LogWriter::Append(const Bytes& batch, Duration lease, size_t state_bytes) {
+  Split(batch, lease, state_bytes);
   SendWaiting();
 }
 
-void LogWriter::HandOver(const Bytes& batch, Successor successor) {
-  Split(batch, 0s);
+void LogWriter::HandOver(const Bytes& batch, Successor successor, size_t state_bytes) {
+  Split(batch, 0s, state_bytes);
   successor.time_needed = std::min(successor.time_needed, kLongestLease);
   waiting_.back().handover = std::move(successor);
   SendWaiting();
 }
 
-void LogWriter::Split(const Bytes& batch, Duration lease) {
-  for (size_t offset = 0; offset < batch.size(); offset += options_.record_bytes) {
-    const bool last = batch.size() - offset <= options_.record_bytes;
+void LogWriter::Split(const Bytes& batch, Duration lease, size_t state_bytes) {
+  for (size_t offset = 0; offset < batch.size();) {
+    const Bytes part = batch.Slice(offset, options_.record_bytes + (offset == 0 ? state_bytes : 0));
+    offset += part.size();
+    const bool last = offset == batch.size();
     if (!last) REACHED("log.batch_split");
-    waiting_.push_back(
-        {.lease = lease, .body = BatchPart{batch.Slice(offset, options_.record_bytes), last}});
+    waiting_.push_back({.lease = lease, .body = BatchPart{part, last}});
   }
 }
 

@@ -61,10 +61,12 @@ class LogWriter {
 
   const StorePace& pace() const { return pace_; }
 
-  // Sends an encoded batch, whose records each state this lease.
-  void Append(const Bytes& batch, Duration lease);
+  // Sends an encoded batch, whose records each state this lease. The first is larger by the bytes
+  // of the cluster's state. A late batch changes the state, so if the state took records of its
+  // own, it could make every batch late.
+  void Append(const Bytes& batch, Duration lease, size_t state_bytes = 0);
   // Sends the epoch's last batch. The caller has already stopped relying on its lease (F2).
-  void HandOver(const Bytes& batch, Successor successor);
+  void HandOver(const Bytes& batch, Successor successor, size_t state_bytes = 0);
 
  private:
   struct Attempt {
@@ -76,7 +78,7 @@ class LogWriter {
     Promise<Status> looked;  // Once it is stored and marked, any look that begins may set this.
   };
 
-  void Split(const Bytes& batch, Duration lease);
+  void Split(const Bytes& batch, Duration lease, size_t state_bytes);
   bool MaySend() const;
   void SendWaiting();
   void PassOnStored();

@@ -356,6 +356,7 @@ void Sequencer::Seal() {
   // Once it was in the log, every node would stop at it for good.
   INVARIANT(CanFollow(open_, closed_before), "a leader writes only a batch that nodes will apply");
   const Bytes encoded = Encode(open_);
+  const size_t state_bytes = open_.state ? EncodedSize(*open_.state) : 0;
   in_flight_.push_back({std::exchange(open_, {}), closed_at, window_.OnSent(open_bytes_)});
   in_flight_bytes_ += encoded.size();
   open_bytes_ = 0;
@@ -363,10 +364,10 @@ void Sequencer::Seal() {
   if (successor_) {
     sealed_last_ = true;
     handlers_.on_handover();
-    writer_.HandOver(encoded, *successor_);
+    writer_.HandOver(encoded, *successor_, state_bytes);
   } else {
     WarnIfTooSlow();
-    writer_.Append(encoded, handlers_.takes_leases() ? state_.settings.lease : 0s);
+    writer_.Append(encoded, handlers_.takes_leases() ? state_.settings.lease : 0s, state_bytes);
   }
 }
 
