@@ -115,11 +115,7 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
   const bool asks_peers = read_ahead_ == kMaxReadAhead && cache_ != nullptr;
   const bool far_behind = asks_peers && StoreHas({first.epoch, first.slot + kMaxReadAhead});
   TaskScope scope;
-  std::vector<Promise<Result<Record>>> reads;
-  for (Slot slot = first.slot; slot < first.slot + read_ahead_ && !ahead_.contains(slot);
-       slot = slot + 1) {
-    scope.Spawn(ReadInto(reads.emplace_back(), {first.epoch, slot}, far_behind));
-  }
+  const auto reads = StartReads(scope, far_behind);
   // These are for the next poll. They go beside the reads, or a node that is near the end of a busy
   // log would read too slowly ever to find it.
   std::vector<Future<Done>> looks;
@@ -152,6 +148,24 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
   for (const Future<Done>& look : looks) co_await look;
   read_ahead_ = NextReadAhead(read_ahead, bytes, Elapsed(asked_at, Now()));
   co_return Found::kMore;
+}
+
+std::vector<Promise<Result<Record>>> Tailer::StartReads(TaskScope& scope, bool far_behind) {
+  std::vector<Promise<Result<Record>>> reads;
+  // Pushes can leave gaps faster than one for each request, so all that are near are filled at
+  // once.
+  Slot end = next_.slot + read_ahead_;
+  if (!ahead_.empty()) end = std::clamp(ahead_.rbegin()->first, next_.slot + 1, end);
+  while (ahead_.contains(end - 1)) end = end - 1;
+  for (LogPosition each = next_; each.slot < end; each.slot = each.slot + 1) {
+    const auto pushed = ahead_.find(each.slot);
+    if (pushed != ahead_.end() && pushed->second.position == each) {
+      reads.emplace_back().Set(pushed->second);
+    } else {
+      scope.Spawn(ReadInto(reads.emplace_back(), each, far_behind));
+    }
+  }
+  return reads;
 }
 
 // A store that is much further from this node than from the leader gives records more slowly than

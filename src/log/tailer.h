@@ -128,6 +128,8 @@ class Tailer {
   // Whether LookFor has found this record in the store, or a later one of its epoch.
   bool StoreHas(LogPosition position) const;
   Task<Done> LookFor(LogPosition position);
+  // For the records from the next on, in order.
+  std::vector<Promise<Result<Record>>> StartReads(TaskScope& scope, bool far_behind);
   Task<> ReadInto(Promise<Result<Record>> read, LogPosition position, bool far_behind);
   Task<> GiveUpIfLocked(Promise<Result<Record>> read, LogPosition position);
   Task<Result<Record>> Read(LogPosition position, bool far_behind);

@@ -74,6 +74,16 @@ TEST_F(LogTest, PollThatWasGivenUpIsFollowedByOneThatReadsASingleRecord) {
   }
 }
 
+TEST_F(LogTest, GapsBetweenPushesAreReadSideBySide) {
+  for (int slot = 1; slot <= 60; ++slot) {
+    Write(kOld, slot, 0);
+    if (slot % 2 == 0) tailer_.Offer({.position = {kOld, {slot}}});
+  }
+  // Each poll reaches twice as far as the last.
+  for (int poll = 0; poll < 6; ++poll) ASSERT_TRUE(box_.Run(tailer_.Poll()).ok());
+  EXPECT_EQ(delivered_.size(), 60);
+}
+
 TEST_F(LogTest, OwnStartConfirmsWhatIsBeforeItAndHidesWhatIsAfter) {
   Write(kOld, 1, 0);
   const Record start = WriteStart(2);
