@@ -17,6 +17,7 @@ Counter campaigns("campaigns", "Epochs that this node has tried to claim");
 
 // The gate, the marks and the rounds.
 constexpr size_t kLatchesInAStart = 1 + kLeastMarks + 2 * kRounds;
+constexpr Duration kRivalLookInterval = 250ms;
 
 Bytes ClaimBytes(ClusterId cluster, Epoch epoch) {
   return Seal(cluster, ClaimName(cluster, epoch.number), epoch.nonce);
@@ -293,9 +294,9 @@ Task<Result<Campaign::Outcome>> Campaign::Begin(LogPosition end) {
   const Future<Status> look =
       Start(scope, LookOnce(stored.future(), GateOf(epoch_, start.latches)));
   if (!started_) {
-    if (Now() < lease_over_at_) {
+    while (Now() < lease_over_at_) {
       REACHED("election.waited_for_lease");
-      co_await SleepUntil(lease_over_at_);
+      if ((co_await Within(lease_over_at_, AwaitRival())).ok()) co_return Outcome::kReadOn;
     }
     if (!chosen_) {
       CO_ASSIGN_OR_RETURN(chosen_, co_await Choose(start));
@@ -315,6 +316,16 @@ Task<Result<Campaign::Outcome>> Campaign::Begin(LogPosition end) {
     CO_RETURN_IF_ERROR(open);
   }
   co_return tailer_.ConfirmOwn(start) ? Outcome::kWon : Outcome::kReadOn;
+}
+
+// One that read the last records sooner has less of their lease to wait for, and may soon lead.
+Task<Status> Campaign::AwaitRival() {
+  for (;;) {
+    co_await Sleep(kRivalLookInterval);
+    const Result<bool> claimed =
+        co_await store_.Exists(ClaimName(cluster_, epoch_.number + 1), Lane::kLog);
+    if (claimed.ok() && *claimed) co_return kOk;
+  }
 }
 
 Task<Status> Campaign::LookOnce(Future<Done> stored, GateId gate) {

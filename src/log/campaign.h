@@ -68,6 +68,7 @@ class Campaign {
   // Whether the own start has been chosen. If another has, it is written.
   Task<Result<bool>> Choose(Record own);
   Task<Result<Outcome>> Begin(LogPosition end);
+  Task<Status> AwaitRival();
   Task<Status> LookOnce(Future<Done> stored, GateId gate);
   Task<Status> Create(std::string name, Bytes bytes, Promise<Done> stored = {});
 

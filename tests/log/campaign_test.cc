@@ -141,6 +141,16 @@ TEST_F(CampaignTest, WritesNoStartWithinTheLease) {
   EXPECT_EQ(*node_.Finish(), Outcome::kWon);
 }
 
+TEST_F(CampaignTest, StopsWaitingOutTheLeaseOnceARivalHasClaimed) {
+  Write({.position = first_.position, .lease = 10s});
+  node_.Stand();
+  objects_.Write(ClaimName(kCluster, 3), {});
+  ASSERT_EQ(*node_.Finish(), Outcome::kReadOn);
+  node_.Stand();
+  EXPECT_EQ(*node_.Finish(), Outcome::kLost);
+  EXPECT_LT(box_.world().now(), 1s);
+}
+
 TEST_F(CampaignTest, FollowsAStartThatLandsJustBeforeItsClaim) {
   SimStore::Trap start = rival_.Trap(start_);
   rival_.Stand();
