@@ -1,5 +1,6 @@
 #include "session/gateway.h"
 
+#include "base/sole_owner.h"
 #include "cluster/context/context.h"
 #include "session/read_pipeline.h"
 
@@ -21,7 +22,7 @@ ViewPtr Gateway::TakeView() {
   const uint64_t version = views.version();
   if (!turn_view_ || !*turn_view_ || version != turn_version_) {
     turn_version_ = version;
-    if (turn_view_.use_count() != 1) turn_view_ = std::make_shared<ViewPtr>();
+    if (!IsSoleOwner(turn_view_)) turn_view_ = std::make_shared<ViewPtr>();
     *turn_view_ = views.Load();
     EndTurnSoon();
   }
@@ -87,7 +88,7 @@ void Gateway::EndTurn() {
   VisitDue();
   turn_ending_ = false;
   if (!due_.empty()) EndTurnSoon();
-  turn_view_.use_count() == 1 ? turn_view_->reset() : turn_view_.reset();
+  IsSoleOwner(turn_view_) ? turn_view_->reset() : turn_view_.reset();
   if (proof_after_ != kLongAgo) {
     shared().proof_demand.Request(std::exchange(proof_after_, kLongAgo));
   }
