@@ -12,6 +12,8 @@ constexpr Duration kMostTimeToAnswer = 1s;
 
 }  // namespace
 
+Instant Ballot::answers_due() const { return began_ + kLeastTimeToAnswer; }
+
 bool Ballot::is_open(Instant now) const { return now < began_ + kMostTimeToAnswer; }
 
 void Ballot::OnAnswer(const std::string& name, const std::optional<Stance>& stance, Instant now) {

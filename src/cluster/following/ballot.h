@@ -32,6 +32,8 @@ class Ballot {
 
   int64_t number() const { return question_.number; }
   Instant began() const { return began_; }
+  // By then the nodes that are near and well have answered.
+  Instant answers_due() const;
   // Whether answers still count.
   bool is_open(Instant now) const;
   // The leader's process has ended, or no longer leads.

@@ -100,14 +100,9 @@ Instant Candidate::Due(Duration request) const {
 Task<Status> Candidate::Act(Instant looked_at, Duration request) {
   if (Now() < Due(request)) co_return kOk;
   if (!campaign_ && !vacancy_) {
+    CO_ASSIGN_OR_RETURN(const bool seconded, co_await SeekSecondOpinion(looked_at, request));
+    if (!seconded) co_return kOk;
     const Instant now = Now();
-    const auto step = election_.Next(tailer_.tail(), Circumstances(request), looked_at, now);
-    if (step == Election::Step::kAsk) AskPeers();
-    if (step == Election::Step::kKnock) {
-      CO_RETURN_IF_ERROR(co_await Knock(*storage_.store, storage_.cluster));
-      election_.OnKnocked(now, Now());
-    }
-    if (step != Election::Step::kClaim) co_return kOk;
     if (!HasTimeLeft(node_.replica.view().applied)) {
       co_return Error{ErrorCode::kCorrupt, "the log's clock is too far ahead to go on from"};
     }
@@ -128,6 +123,41 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
     co_await salvage_.MakeRoom();
   }
   co_return done;
+}
+
+Task<Result<bool>> Candidate::SeekSecondOpinion(Instant looked_at, Duration request) {
+  const Instant now = Now();
+  const auto step = election_.Next(tailer_.tail(), Circumstances(request), looked_at, now);
+  if (step == Election::Step::kClaim) co_return true;
+  if (step == Election::Step::kAsk) AskPeers();
+  TaskScope scope;
+  const Future<Status> knocked =
+      step == Election::Step::kKnock ? Start(scope, Knock()) : Future<Status>::Ready(kOk);
+  if (co_await AwaitBallot(request)) co_return true;
+  CO_RETURN_IF_ERROR(co_await knocked);
+  co_return false;
+}
+
+Task<Status> Candidate::Knock() {
+  const Instant began = Now();
+  CO_RETURN_IF_ERROR(co_await varve::Knock(*storage_.store, storage_.cluster));
+  election_.OnKnocked(began, Now());
+  co_return kOk;
+}
+
+// Another look would take three requests, and bring no news before the first was answered.
+Task<bool> Candidate::AwaitBallot(Duration request) {
+  const Tail& tail = tailer_.tail();
+  for (const Instant until = Now() + request; Now() < until && Stands();) {
+    const Election::Circumstances given = Circumstances(request);
+    if (Now() >= election_.CarriedAt(tail, given)) co_return true;
+    if (Now() >= election_.AskTime(tail, given)) AskPeers();
+    Instant next = std::min(election_.AskTime(tail, given), election_.CarriedAt(tail, given));
+    if (Now() < election_.answers_due()) next = std::min(next, election_.answers_due());
+    if (next >= until) break;
+    co_await answered_.WaitUntil(next);
+  }
+  co_return false;
 }
 
 // Only the campaign's own dismissal counts. But claims that can lead nowhere would pile up for
@@ -169,6 +199,7 @@ Task<> Candidate::Ask(Member peer, Ballot& ballot) {
       "{} answers the ballot on epoch {}: {}", peer.name, ballot.number(),
       stance ? fmt::format("it holds {}, and hears {}", stance->holds, stance->hears) : "no link");
   ballot.OnAnswer(peer.name, stance, Now());
+  answered_.Notify();
   wake_();
 }
 

@@ -37,6 +37,11 @@ class Candidate {
   bool HasMetLastLeader() const;
   bool Stands() const;
   Election::Circumstances Circumstances(Duration request) const;
+  // Whether the peers or the store agree that the holder has failed (F12).
+  Task<Result<bool>> SeekSecondOpinion(Instant looked_at, Duration request);
+  Task<Status> Knock();
+  // Whether a ballot is carried within the time of one request.
+  Task<bool> AwaitBallot(Duration request);
   Task<bool> DismissBeforeClaim();
   void AskPeers();
   Task<> Ask(Member peer, Ballot& ballot);
@@ -57,6 +62,7 @@ class Candidate {
   // Where the record that confirms a vacant epoch's start has yet to be written.
   std::optional<LogPosition> vacancy_;
   std::optional<Epoch> won_;
+  Signal answered_;
   TaskScope questions_;
 };
 

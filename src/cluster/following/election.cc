@@ -137,8 +137,16 @@ Duration Election::ShortPatience(const Tail& tail, const Circumstances& given) c
   return Patience(tail, given, lease);
 }
 
-Instant Election::AskTime(const Tail& tail, const Circumstances& given) const {
+// A leader that is well answers a ballot, however slow the store is. So beyond a lease, a node waits
+// only until its peers would no longer say that they hear the leader.
+Duration Election::SilenceToAsk(const Tail& tail, const Circumstances& given) const {
   const Duration patience = ShortPatience(tail, given);
+  if (!tail.has_leader()) return patience;
+  return std::clamp(std::max(given.lease_setting, kLeastSilence), patience * 9 / 16, patience);
+}
+
+Instant Election::AskTime(const Tail& tail, const Circumstances& given) const {
+  const Duration patience = SilenceToAsk(tail, given);
   if (!given.ask_stagger || patience == 0s) return Instant::max();
   const Instant sign = LastSign(tail);
   const Instant asked_at = ballot_ ? ballot_->began() : kLongAgo;
@@ -155,7 +163,7 @@ Instant Election::CarriedAt(const Tail& tail, const Circumstances& given) const 
   if (!ballot_ || ballot_->number() != tail.last_claim) return Instant::max();
   const Duration patience = ShortPatience(tail, given);
   const Duration silence = Elapsed(LastSign(tail), ballot_->began());
-  if (silence < patience && !Died(tail)) return Instant::max();
+  if (silence < SilenceToAsk(tail, given) && !Died(tail)) return Instant::max();
   // The refusals show only that this node has lost its links, if all others seem to be dead too, or
   // the leader has written since they began.
   const bool cut_off = ballot_->stands_alone() ||
@@ -183,8 +191,9 @@ bool Election::NeedsKnock(const Tail& tail, const Circumstances& given) const {
 // Early, so that on a slow store the knock and the look after it delay the claim little.
 Instant Election::KnockTime(const Tail& tail, const Circumstances& given) const {
   const Instant claim_time = ClaimTime(tail, given);
-  return claim_time -
-         std::min(kRequestsToTakeOver * given.request, Elapsed(tail.moved_at, claim_time) / 4);
+  // It also waits for the end of the look that is under way.
+  const Duration early = Elapsed(tail.moved_at, claim_time) / 4 + 2 * given.request;
+  return claim_time - std::min(kRequestsToTakeOver * given.request, early);
 }
 
 Instant Election::KnockSettled(const Tail& tail, const Circumstances& given) const {

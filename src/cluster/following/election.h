@@ -51,6 +51,7 @@ class Election {
   bool Hears(const Tail& tail, const Circumstances& given, Instant now) const;
 
   Ballot& OnAsked(Ballot ballot) { return ballot_.emplace(std::move(ballot)); }
+  Instant answers_due() const { return ballot_ ? ballot_->answers_due() : kLongAgo; }
   // A rival has asked this node, which leaves it time to claim, unless it is asking too and comes
   // first by name.
   void OnAskedBy(const std::string& rival, const Circumstances& given, Instant now);
@@ -66,6 +67,9 @@ class Election {
   Step Next(const Tail& tail, const Circumstances& given, Instant looked_at, Instant now) const;
   // From when a look leads to a step.
   Instant Due(const Tail& tail, const Circumstances& given) const;
+  // When to ask the peers, and from when their answers allow a claim.
+  Instant AskTime(const Tail& tail, const Circumstances& given) const;
+  Instant CarriedAt(const Tail& tail, const Circumstances& given) const;
 
  private:
   // How long the holder may show no sign of life, if it is allowed `lease`.
@@ -75,8 +79,7 @@ class Election {
   // The last ballot found the leader gone.
   bool Died(const Tail& tail) const;
   Duration ShortPatience(const Tail& tail, const Circumstances& given) const;
-  Instant AskTime(const Tail& tail, const Circumstances& given) const;
-  Instant CarriedAt(const Tail& tail, const Circumstances& given) const;
+  Duration SilenceToAsk(const Tail& tail, const Circumstances& given) const;
 
   bool WasOverwritten(const Tail& tail) const;
   bool NeedsKnock(const Tail& tail, const Circumstances& given) const;
