@@ -4,17 +4,15 @@ State: open
 
 Cost: none yet
 
-Model-made tests and reviews found these. No fix has been tried, and none has a test.
+Model-made tests and reviews found these. No fix has been tried, and only two have a test.
 
 | What happens | Evidence |
 | --- | --- |
 | A store clock that is steadily fast gets a new cluster's writes with `NOTAFTER` refused for a minute | 3 of 3 runs |
 | `restore` succeeds with 2 or 5 inodes left, and then no node leads | One run of each |
 | Two backups at once both exit with 1, though both are saved | Once |
-| With MinIO 0.4 s away, a follower that is cut off from its leader mostly refuses `RECENT`, where 0.3.0 mostly served it | On a loaded machine |
 | With deputies, a follower that has lost the store refuses ages | One of 1,300 seeds with `--deputies` |
-| With two nodes, a cut and a stall that begin together depose the leader | Reading |
+| With two nodes, a cut and a stall that begin together depose the leader. A refused link and a log that stands still are also all that shows its death. | `CostlyElection.OpenBugFollowsACutAndAShortStallInAClusterOfTwo` |
 | `UPGRADE` misses a paused old node if the leader has only just started | Reading |
 | With a password, a running tool is locked out once its nodes advertise other names | Reading |
-| With a drive of MinIO down, a half-written claim or start leaves no leader | Reading |
-| `Gateway` tests a View's `use_count()` with no ordering against the scans thread | Reading. Harmless on x86. |
+| With a drive of MinIO down, a half-written claim or start leaves no leader. A candidate must read each claim that it skips, to know that it is durable (L6). | `CostlyElection.OpenBugWaitsForTheUnreadableClaimOfADeadCandidate` |

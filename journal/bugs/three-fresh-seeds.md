@@ -10,13 +10,13 @@ Cost: none
 | --- | --- | --- | --- |
 | 5307493a | 7000807 | [`RECENT` missed an overdue write](recent-misses-overdue-write.md) | Fixed |
 | 5307493a | 8001714 | [A needless election](overwritten-claim-deposes-winner.md) | Fixed |
-| 5307493a | 8000853 | [No reachable leader in time](failover-takes-thirty-requests.md). With records of 197 bytes, the handover's own batch took 12 s. | Open |
-| e6fe9c4c | 1805, 2967 | `UNKNOWN` with no excuse, under leaders whose records hold 88 and 64 bytes. A batch with the cluster's state then takes seconds. In the second, that seems to change the timeline each time, so that it never ends. Real records hold 1 MiB. | Open |
-| 1cc23592 | 9100133, 9101044 | The same, with records of 53 and 67 bytes | Open |
+| 5307493a | 8000853 | [No reachable leader in time](failover-takes-thirty-requests.md). With records of 197 bytes, the handover's own batch took 12 s. | [Fixed](state-makes-every-batch-late.md) |
+| e6fe9c4c | 1805, 2967 | `UNKNOWN` with no excuse, under leaders whose records hold 88 and 64 bytes. A batch with the cluster's state then takes seconds. In the second, that seems to change the timeline each time, so that it never ends. Real records hold 1 MiB. | [Fixed](state-makes-every-batch-late.md) |
+| 1cc23592 | 9100133, 9101044 | The same, with records of 53 and 67 bytes | [Fixed](state-makes-every-batch-late.md) |
 | 1cc23592 | 9100249, 9103158, 9103407 | No reachable leader in time, on a slow store | Open |
 | 1cc23592 | 9101631 | A thawed leader, whose successor's claim may have been out of sight, refused requests for 10 s before it gave up | Open |
 
-At f5c8a4c4, 18 of 60,000 seeds from 12000000 failed, and one of the next few thousand. None lost a write, and none has been traced. The 5,000 from 12015000 and from 12040000 had `--failing-minio`,
+At f5c8a4c4, 18 of 60,000 seeds from 12000000 failed, and one of the next few thousand. None lost a write. The 5,000 from 12015000 and from 12040000 had `--failing-minio`,
 and those from 12030000 had `--deputies`. The rest had no option.
 
 | Seeds | Failure |
@@ -25,8 +25,14 @@ and those from 12030000 had `--deputies`. The rest had no option.
 | 12014840 | **Dates were up to 6 s too new,** after every node's clock was set back. |
 | 12005938 | **A date was 0.7 s too old,** on a lone node with a wrong clock, after a freeze. |
 | 12015241 | **An age did not count from after its connection's past.** |
-| 12016872, 12019559, 12045457, 12054186, 12055146, 12061972 | Writes still got `UNKNOWN` once the faults had stopped. |
-| 12017179, 12041305, 12059885 | No reachable leader in time |
-| 12003668, 12016811, 12018362, 12040580, 12043156, 12046241 | An error with no excuse |
+| 12016872, 12019559, 12045457, 12054186, 12055146, 12061972 | Writes still got `UNKNOWN` once the faults had stopped. [Fixed](state-makes-every-batch-late.md). |
+| 12017179, 12041305 | No reachable leader in time, after a handover that took 11 s or more in tiny records. [Fixed](state-makes-every-batch-late.md). |
+| 12059885 | The same, with a successor that was slow to catch up. [Fixed](gaps-filled-one-by-one.md). |
+| 12016811 | `UNKNOWN` behind a batch in tiny records. [Fixed](state-makes-every-batch-late.md). |
+| 12043156 | `NOLEADER` at a candidate that had lost. [Fixed](candidate-sleeps-through-a-rival.md). |
+| 12003668 | `LAGGING` while [an unreadable claim](smaller-refusals.md) kept every node from leading for two minutes. Open. |
+| 12046241 | `UNKNOWN` in a failover of two leases. A held record landed just before the claim, and the leader confirmed more, whose lease the candidate then had to wait out. Open. |
+| 12018362 | A read timed out while the store hid tables. The checker seems to count that only if a newer checkpoint exists. Open. |
+| 12040580 | `STEPDOWN` passed over a node from which the store hid a record. That is right, but the simulator's recorder does not note a false miss of the watch's `HEAD`. Open. |
 
 **Test.** None but the seeds.
