@@ -137,8 +137,8 @@ Duration Election::ShortPatience(const Tail& tail, const Circumstances& given) c
   return Patience(tail, given, lease);
 }
 
-// A leader that is well answers a ballot, however slow the store is. So beyond a lease, a node waits
-// only until its peers would no longer say that they hear the leader.
+// A leader that is well answers a ballot, however slow the store is. So beyond a lease, a node
+// waits only until its peers would no longer say that they hear the leader.
 Duration Election::SilenceToAsk(const Tail& tail, const Circumstances& given) const {
   const Duration patience = ShortPatience(tail, given);
   if (!tail.has_leader()) return patience;
