@@ -10,6 +10,7 @@
 #include "log/runoff.h"
 #include "log/store_pace.h"
 #include "log/tailer.h"
+#include "store/drives.h"
 
 namespace varve {
 
@@ -86,6 +87,7 @@ class Campaign {
   // Where the store last showed more of the log than the tailer had found.
   std::optional<LogPosition> disputed_;
   bool trusts_absence_ = false;
+  DriveWatch drives_{store_};
   std::optional<Epoch> closed_;   // The epoch whose gate was last raised.
   std::optional<Runoff> runoff_;  // For that epoch, if it has rounds.
   std::vector<Latch> made_;       // For the new epoch.
