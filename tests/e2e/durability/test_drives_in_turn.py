@@ -251,7 +251,7 @@ def test_a_leader_heals_what_a_drive_missed_so_that_another_can_go(
         node.start()
     wait_for_healing(drives, "db")
     drives.replace(1)
-    wait_until(lambda: "is finished" in (tmp_path / "minio.log").read_text(), "the new drive")
+    wait_until(lambda: "is finished" in (tmp_path / "minio.log").read_text(), timeout=180)
     newcomer = cluster.add_node()
     node.kill()
     assert wait_until(lambda: newcomer.call("MGET", *rows)) == list(rows.values())

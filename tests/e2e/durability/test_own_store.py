@@ -155,16 +155,13 @@ def test_node_on_a_copy_under_another_prefix_does_not_lead(start_cluster, tmp_pa
 
 
 class ForkError(Exception):
-    """Two clusters with one id have each taken the same key."""
+    """A fresh read at one node lacks what another of its cluster has acknowledged."""
 
 
 def expect_one_cluster(nodes):
-    def inserts(node):
-        wait_until(lambda: not node.running or node.call("PUT", "ready", "yes"))
-        with contextlib.suppress(redis.RedisError):
-            return isinstance(node.call("INSERT", "lock", node.name), int)
-
-    if all(inserts(node) for node in nodes):
+    writer, reader = nodes
+    wait_until(lambda: writer.call("PUT", "key", "value"))
+    if wait_until(lambda: reader.call("MGET", "key")) != [b"value"]:
         raise ForkError
 
 
