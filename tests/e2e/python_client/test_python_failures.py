@@ -377,6 +377,24 @@ def test_an_operators_unpin_is_final_and_logged(start_cluster, caplog):
         assert not db.pins()
 
 
+def test_an_unpin_of_a_long_pin_is_final_after_failed_renewals(start_cluster, caplog, monkeypatch):
+    tries = []
+
+    def cut_off(*_):
+        tries.append(1)
+        raise varve.UnreachableError
+
+    monkeypatch.setattr("varve._renewal._LINGER_SECONDS", 1)
+    [node] = start_cluster(1, retention="1h").nodes
+    with varve.connect(node.address) as db, db.snapshot(pin_seconds=3600):
+        with monkeypatch.context() as outage:
+            outage.setattr(db._session, "repin", cut_off)
+            wait_until(lambda: len(tries) > 6)
+            db.unpin(db.pins()[0].id)
+        wait_until(lambda: "has lost its pin" in caplog.text or db.pins())
+        assert not db.pins()
+
+
 def test_an_unexpected_error_is_logged_and_does_not_end_a_renewal(start_cluster, caplog):
     [node] = start_cluster(1).nodes
     tries = []

@@ -48,7 +48,7 @@ class Renewal:
         # A byte that forks share. It is set once any process has seen an operator's UNPIN.
         self._removed: mmap.mmap = lender._removed if lender else mmap.mmap(-1, 1)
         self._linger_seconds = min(pin.seconds_left, _LINGER_SECONDS)
-        self._surely_alive = Attempts(0 if lender else self._linger_seconds / 2)
+        self._surely_alive = Attempts(0 if lender else pin.seconds_left / 2)
         self._process = os.getpid()
         # Cheaper than `inherited`, but blind to a fork that Python was not told of.
         self.forked = False
@@ -110,7 +110,9 @@ class Renewal:
         if self._removed[0]:
             _remove(self._session, self.pin)  # It may have been taken before that was known.
             raise NoPinError("an operator has removed it")
-        since_asking = Attempts(self._linger_seconds / 2)
+        # A lender that closes its snapshot shortens the pin.
+        least_life = self._linger_seconds if self._borrowed else self.pin.seconds_left
+        since_asking = Attempts(least_life / 2)
         try:
             self._session.repin(self.pin.id, self.pin.seconds_left)
         except NoPinError:
