@@ -67,6 +67,11 @@ Result<File> File::Open(const std::string& name, int flags) const {
   return MakeError(ErrorCode::kNotFound, "{} is missing", path);
 }
 
+Result<File> File::OpenFolderUnlessLink(const std::string& folder) const {
+  // With its final slash, the name would be followed even if it were a link.
+  return Open(folder.substr(0, folder.size() - 1), O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+}
+
 std::optional<File> File::OpenIfCached(const char* name) const {
   // A time of access would be a write to the journal.
   const int fd = OpenFromMemory(fd_, name, O_RDONLY | O_NOATIME | O_NONBLOCK);

@@ -54,6 +54,8 @@ class File {
   // Opens a path under this directory with open(2)'s flags. Fails with kNotFound if it is missing,
   // unless the flags would create it.
   Result<File> Open(const std::string& name, int flags) const;
+  // `folder` ends in "/".
+  Result<File> OpenFolderUnlessLink(const std::string& folder) const;
   // Never blocks: opens a file for reads at random places, if the kernel has its name in memory.
   // The result has no path.
   std::optional<File> OpenIfCached(const char* name) const;

@@ -164,6 +164,7 @@ Status Directory::Establish(const std::string& directory) {
   RETURN_IF_ERROR(Establish(ParentOf(directory)));
   ASSIGN_OR_RETURN(const File parent, OpenFolder(ParentOf(directory)));
   RETURN_IF_ERROR(parent.MakeDurableDirectory(directory.substr(ParentOf(directory).size())));
+  staging_.owner().GiveFolder(directory);
   const std::lock_guard lock(mutex_);
   if (established_.size() >= kMaxEstablished) established_.clear();
   established_.insert(directory);

@@ -41,11 +41,13 @@ Result<Staging::Temporary> Staging::Create() {
   const std::string folder = fmt::format("{}{:016x}/", kTop, number / kFilesPerFolder);
   std::string name = fmt::format("{}{:016x}", folder, number);
   if (Result<File> file = root_.Open(name, kFlags); file.ok()) {
+    owner_.Give(*file);
     return Temporary{std::move(name), *std::move(file)};
   }
   // The folder is new, or has been tidied away.
   RETURN_IF_ERROR(MakeFolder(folder));
   ASSIGN_OR_RETURN(File file, root_.Open(name, kFlags));
+  owner_.Give(file);
   return Temporary{std::move(name), std::move(file)};
 }
 
@@ -57,10 +59,13 @@ Result<struct stat> Staging::Touch() const {
 
 Status Staging::MakeFolder(const std::string& folder) const {
   RETURN_IF_ERROR(root_.MakeDirectory(kTop));
+  owner_.GiveFolder(kTop);
   if (const Result<File> top = root_.Open(kTop, O_RDONLY | O_DIRECTORY); top.ok()) {
     SpreadFolders(*top);
   }
-  return root_.MakeDirectory(folder);
+  RETURN_IF_ERROR(root_.MakeDirectory(folder));
+  owner_.GiveFolder(folder);
+  return kOk;
 }
 
 void Staging::Tidy(Instant now) {
@@ -85,9 +90,7 @@ void Staging::RemoveOld() const {
 // The store may be someone's own directory, given by mistake, so this takes only names like ours.
 void Staging::Sweep(const std::string& folder,
                     absl::FunctionRef<bool(const State&)> abandoned) const {
-  // With its final slash, the name would be followed even if it were a link.
-  const Result<File> directory =
-      root_.Open(folder.substr(0, folder.size() - 1), O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+  const Result<File> directory = root_.OpenFolderUnlessLink(folder);
   if (!directory.ok()) return;
   const Result<std::vector<File::Entry>> entries = directory->Entries();
   if (!entries.ok()) return;

@@ -8,6 +8,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/types.h"
+#include "store/directory/store_owner.h"
 #include "store/file.h"
 
 namespace varve {
@@ -30,6 +31,8 @@ class Staging {
   // An empty file, open for writing.
   Result<Temporary> Create();
 
+  const StoreOwner& owner() const { return owner_; }
+
   // Has the file system stamp the top folder with its date.
   Result<struct stat> Touch() const;
 
@@ -48,6 +51,7 @@ class Staging {
   void Sweep(const std::string& folder, absl::FunctionRef<bool(const State&)> abandoned) const;
 
   const File& root_;
+  const StoreOwner owner_{root_};
   std::atomic<uint64_t> next_;
   Instant swept_at_ = kLongAgo;
   Sightings sightings_;
