@@ -8,18 +8,22 @@
 namespace varve {
 namespace {
 
-// No start passes over an epoch that has a record, so the first after it is the one that seals it.
+// No start passes over an epoch that has a record, so one of the first after it seals it. Those
+// before that one were passed over themselves, and may have left out a record that landed late.
 Task<Result<bool>> IsLeftOutBySeal(Store& store, ClusterId cluster, LogPosition confirmed,
                                    Epoch later) {
+  bool left_out = false;
   for (int64_t number = confirmed.epoch.number + 1; number <= later.number; ++number) {
     const Result<Record> start = co_await LoadStart(store, cluster, number);
-    if (start.ok()) {
-      if (start->from().epoch.number > confirmed.epoch.number) break;  // A start is missing.
-      co_return start->from().epoch != confirmed.epoch || start->position.slot <= confirmed.slot;
-    }
-    if (!start.Is(ErrorCode::kNotFound)) co_return start.error();
+    if (start.Is(ErrorCode::kNotFound)) continue;
+    CO_RETURN_IF_ERROR(start);
+    const Epoch sealed = start->from().epoch;
+    if (sealed.number > confirmed.epoch.number) break;
+    if (sealed == confirmed.epoch && start->position.slot > confirmed.slot) co_return false;
+    left_out = true;
   }
-  co_return IsLostIfMissing(store, confirmed);
+  if (left_out) co_return true;
+  co_return IsLostIfMissing(store, confirmed);  // A start is missing.
 }
 
 }  // namespace

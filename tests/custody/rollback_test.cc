@@ -186,6 +186,15 @@ TEST_F(Rollback, IsNotSuspectedOfACollectedRecord) {
   EXPECT_TRUE(box_.Run(store_.Check()).ok());
 }
 
+TEST_F(Rollback, IsNotSuspectedOfARecordThatOnlyAStartWhichWasPassedOverLeftOut) {
+  constexpr Epoch kPassedOver{2, 20};
+  Write({.position = {kPassedOver, {2}}, .body = EpochStart{{kPassedOver}, kOld}});
+  SealAt(3);
+  Checkpoint(9, kNew);
+  EXPECT_FALSE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {2}})));
+  EXPECT_TRUE(*box_.Run(HasLost(box_.store(), kCluster, {kOld, {3}})));
+}
+
 // Collection can outrun any listing.
 TEST_F(Rollback, IsJudgedWithoutListingTheLog) {
   const SimStore::Trap listings(objects_, {StoreOp::kList, "log/"}, Fate::kFail);
