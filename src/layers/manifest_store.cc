@@ -23,7 +23,6 @@ Counter written_bytes("manifest_written_bytes",
                       "Bytes of manifests and their deltas that were saved");
 
 constexpr Duration kSavePatience = 30s;
-constexpr Duration kReadBackPatience = 1s;
 constexpr size_t kDeltasInFlight = 32;
 // A chain may come to this many times the size of its tree. The more, the less is written, and the
 // more a starting node reads.
@@ -102,12 +101,6 @@ Task<Result<Tree>> FollowChain(Storage storage, Tree tree, CheckpointId next, Ch
     co_await Yield();
   }
   co_return tree;
-}
-
-Task<Status> ReadBack(Storage storage, std::string name) {
-  CO_ASSIGN_OR_RETURN(const Bytes object, co_await storage.store->Get(name, {Lane::kBulk}));
-  CO_RETURN_IF_ERROR(Unseal<TreeDelta>(storage.cluster, name, object));
-  co_return kOk;
 }
 
 Task<Status> Save(Storage storage, std::string name, Bytes object) {
@@ -204,19 +197,11 @@ Task<Result<Manifest>> SaveNextManifest(Storage storage, const Manifest& previou
   co_return next;
 }
 
-Task<bool> IsChainBroken(Storage storage, const Manifest& manifest) {
-  if (!manifest.chain) co_return false;
-  const auto [last, nonce] = manifest.ref;
-  const uint64_t length = last - manifest.chain->first + 1;
-  const Instant deadline = Now() + kReadBackPatience;
-  const auto back = static_cast<int64_t>(Executor::Current().Random() % length);
-  for (const CheckpointId id : {last, last - back}) {
-    const Status read = co_await Within(deadline, ReadBack(storage, DeltaName({id, nonce})));
-    if (!read.Is(ErrorCode::kNotFound) && !read.Is(ErrorCode::kCorrupt)) continue;
-    spdlog::warn("the next checkpoint will be saved whole, since {}", read.error().message);
-    co_return true;
-  }
-  co_return false;
+Task<Result<size_t>> ReadBackDelta(Storage storage, CheckpointRef ref) {
+  const std::string name = DeltaName(ref);
+  CO_ASSIGN_OR_RETURN(const Bytes object, co_await storage.store->Get(name, {Lane::kBulk}));
+  CO_RETURN_IF_ERROR(Unseal<TreeDelta>(storage.cluster, name, object));
+  co_return object.size();
 }
 
 Task<Result<std::vector<CheckpointRef>>> ListManifests(Store& store, Lane lane,

@@ -23,9 +23,9 @@ Task<Status> SaveManifest(Storage storage, const Manifest& manifest);
 // bytes.
 Task<Result<Manifest>> SaveNextManifest(Storage storage, const Manifest& previous, Manifest next);
 
-// Reads back the chain's last delta and one at random. If either is lost or damaged, nodes may be
-// unable to load any checkpoint that extends the chain. False if the store does not say in time.
-Task<bool> IsChainBroken(Storage storage, const Manifest& manifest);
+// Gives its size. After kNotFound or kCorrupt, nodes may be unable to load any checkpoint that
+// extends its chain.
+Task<Result<size_t>> ReadBackDelta(Storage storage, CheckpointRef ref);
 
 // Oldest first. Some may never have been committed. With kDeltaPrefix, it lists deltas instead.
 Task<Result<std::vector<CheckpointRef>>> ListManifests(Store& store, Lane lane,

@@ -16,6 +16,9 @@ Counter failures("checkpoint_failures",
                  "Flushes, compactions and manifests that failed, and were tried again");
 
 constexpr Duration kPaceInterval = 100ms;
+constexpr Duration kReadBackPatience = 1s;
+// After each delta that is read back, and again for each MiB of it.
+constexpr Duration kReadBackPause = 1s;
 
 Backoff RetryPauses() { return {50ms, 5s}; }
 // Each try rewrites tables, and a value that is damaged for good fails them all.
@@ -100,6 +103,7 @@ Task<> Checkpointer::Begin() {
   tasks_.Spawn(FlushLoop());
   tasks_.Spawn(CompactLoop());
   tasks_.Spawn(RedrainLoop());
+  tasks_.Spawn(ReadBackLoop());
 }
 
 Task<> Checkpointer::FlushLoop() {
@@ -327,10 +331,35 @@ Demand Checkpointer::MeasureDemand() const {
       .awaited = base_->cut_ts() < options_.awaited_ts()};
 }
 
+bool Checkpointer::BuildsOn(CheckpointRef delta) const {
+  const Manifest& base = base_->manifest();
+  return base.chain && base.ref.nonce == nonce_ && delta.nonce == nonce_ &&
+         delta.id >= base.chain->first && delta.id <= base.ref.id;
+}
+
+Task<Result<size_t>> Checkpointer::CheckDelta(CheckpointRef delta) {
+  auto reading = RunOn(*options_.flush, std::bind_front(ReadBackDelta, base_->storage(), delta));
+  const Result<size_t> read = co_await reading;
+  if ((read.Is(ErrorCode::kNotFound) || read.Is(ErrorCode::kCorrupt)) && BuildsOn(delta)) {
+    spdlog::warn("the next checkpoint will be saved whole, since {}", read.error().message);
+    nonce_ = Executor::Current().Random();
+  }
+  co_return read;
+}
+
+Task<> Checkpointer::ReadBackLoop() {
+  for (CheckpointRef next;; next.id = next.id + 1) {
+    while (!BuildsOn(base_->manifest().ref)) co_await changed_.Wait();
+    if (!BuildsOn(next)) next = {base_->manifest().chain->first, nonce_};
+    const Result<size_t> bytes = co_await CheckDelta(next);
+    co_await Sleep(kReadBackPause * static_cast<int64_t>(1 + (bytes.ok() ? *bytes / kMiB : 0)));
+  }
+}
+
 Task<> Checkpointer::Publish(Manifest manifest) {
-  auto broken = RunOn(*options_.flush,
-                      [base = base_] { return IsChainBroken(base->storage(), base->manifest()); });
-  if (co_await broken) nonce_ = Executor::Current().Random();
+  if (const CheckpointRef last = base_->manifest().ref; BuildsOn(last)) {
+    std::ignore = co_await Within(Now() + kReadBackPatience, CheckDelta(last));
+  }
   manifest.ref.nonce = nonce_;
   const auto next = std::make_shared<const Manifest>(std::move(manifest));
   CheckpointPtr checkpoint;

@@ -64,6 +64,12 @@ class Checkpointer {
   Task<> Abandon(Timestamp ticket);
   Task<> Commit(TreeEdit edit, std::shared_ptr<const Cut> cut);
   Task<> Publish(Manifest manifest);
+  // Whether the next checkpoint may extend the chain of this delta.
+  bool BuildsOn(CheckpointRef delta) const;
+  // Reads it back, and gives up its chain if it is lost or damaged. Gives its size.
+  Task<Result<size_t>> CheckDelta(CheckpointRef delta);
+  // Checks each delta of the chain in turn, since no running node reads one twice.
+  Task<> ReadBackLoop();
   // Keeps telling the jobs and the store the budget's rate.
   Task<> PaceLoop();
   Demand MeasureDemand() const;

@@ -47,5 +47,19 @@ TEST_F(LongChain, WithADamagedLastDeltaIsReplacedAtTheNextCheckpoint) {
   cluster.ExpectMatchesOracle();
 }
 
+TEST_F(LongChain, WithAnyEarlierDeltaDamagedIsReplacedOnceAllHaveBeenReadBack) {
+  for (int damaged = 0; damaged < 4; ++damaged) {
+    const Manifest old = Newest();
+    ASSERT_LT(old.chain->first + damaged, old.ref.id);
+    cluster.store().FlipBit(DeltaName({old.chain->first + damaged, old.ref.nonce}), 20);
+    cluster.RunFor((old.ref.id - old.chain->first + 3) * 1s);
+    Write(1);
+    EXPECT_GT(Newest().chain->first, old.ref.id);
+    Write(5);
+  }
+  RestartAll(cluster);
+  cluster.ExpectMatchesOracle();
+}
+
 }  // namespace
 }  // namespace varve::sim
