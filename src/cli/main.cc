@@ -13,14 +13,12 @@
 #include "base/logging.h"
 #include "cli/arguments.h"
 #include "cli/config_file.h"
+#include "cli/exit.h"
 #include "cli/subcommands.h"
 #include "heap/heap.h"
 
 namespace varve {
 namespace {
-
-constexpr int kFailure = 1;
-constexpr int kBadUsage = 2;
 
 struct Subcommand {
   const char* name;
@@ -107,7 +105,7 @@ int Main(int argc, char** argv) try {
             fmt::format("varve {}: {}", command->get_name(),
                         invalid ? status.error().message : fmt::format("{}", status.error())));
   if (status.error().message.starts_with("NOAUTH")) PrintLine(stderr, "Use --password-file.");
-  return invalid ? kBadUsage : kFailure;
+  return ExitCodeOf(status);
 } catch (const std::exception& error) {
   spdlog::critical("{}", error.what());
   return kFailure;
