@@ -15,4 +15,4 @@ Cost: while a drive is away, no log of 0.2.0 or earlier is upgraded, and no node
 
 **What is left.** By MinIO's source its report can be two seconds old. Read errors hide objects on drives that it calls sound, and a proxy can hide the report.
 
-**Tests.** `test_an_upgrade_waits_for_records_that_are_out_of_sight` and `test_takeover_does_not_claim_to_end_a_log_that_is_not_upgraded`.
+**Tests.** `test_an_upgrade_waits_for_records_that_are_out_of_sight` and `test_takeover_does_not_claim_to_end_a_log_that_is_not_upgraded`. `test_an_upgraded_store_gets_a_leader` shows the cost, with one drive away and nothing hidden, and is expected to fail.

@@ -130,6 +130,9 @@ Task<Result<ClusterId>> LoadBackupId(Store& store) {
   if (object.Is(ErrorCode::kNotFound)) {
     const Status other = co_await CheckUnclaimed(store);
     if (!other.Is(ErrorCode::kInvalid)) CO_RETURN_IF_ERROR(other);
+  } else if (const Result<Identity> cluster = co_await LoadIdentity(store); cluster.ok()) {
+    // The name may be that of a folder.
+    co_return Error{ErrorCode::kNotFound, "the store holds a cluster"};
   }
   co_return object.error();
 }

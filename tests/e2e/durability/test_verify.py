@@ -159,3 +159,8 @@ def test_damaged_hash_index_is_named_though_no_read_needs_it(store):
     table.unlink()
     table.write_bytes(data)
     expect_named(store, [table])
+
+
+def test_a_folder_named_backup_is_no_backup_stores_id(store):
+    (store / "backup").mkdir()
+    varve("verify", "--store", store)
