@@ -58,6 +58,18 @@ Task<Status> Retire(Store& store, std::vector<std::string> manifests) {
   co_return kOk;
 }
 
+// Drives that are away can hide a rival's manifest, so then only the older manifests may go.
+Task<Status> SweepWhatIsSafe(Backups backups, std::vector<CheckpointRef> saved) {
+  Store& store = *backups.checkpoint->storage().store;
+  const Status whole = co_await store.CheckWhole();
+  if (whole.ok()) co_return co_await Sweep(backups.checkpoint);
+  for (const CheckpointRef ref : saved) {
+    if (ref.id >= backups.root.checkpoint.id) continue;
+    CO_RETURN_IF_ERROR(co_await store.Delete({ManifestName(ref)}));
+  }
+  co_return whole;
+}
+
 // An older manifest is no mere garbage, since it would pass for the newest if a root were lost.
 Task<Status> CheckRetired(Store& store, std::vector<CheckpointRef> saved, CheckpointRef own) {
   for (const CheckpointRef ref : saved) {
@@ -136,7 +148,7 @@ Task<Result<bool>> SweepIfUnrivalled(Backups backups) {
   const auto is_rival = [own](CheckpointRef ref) { return ref.id == own.id && ref != own; };
   if (std::ranges::any_of(saved, is_rival)) co_return false;
   // Garbage that stays costs only room, so it fails no backup.
-  if (const Status swept = co_await Sweep(backups.checkpoint); !swept.ok()) {
+  if (const Status swept = co_await SweepWhatIsSafe(backups, saved); !swept.ok()) {
     CO_RETURN_IF_ERROR(co_await CheckRetired(*storage.store, saved, own));
     spdlog::warn("some of the backup store's garbage stays for now: {}", swept.error().message);
   }

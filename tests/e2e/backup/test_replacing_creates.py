@@ -11,7 +11,7 @@ from backup.test_backup_races import (  # noqa: F401
     serve,
 )
 from harness import varve
-from s3_proxy import strip_header
+from s3_proxy import running_proxy, strip_header
 
 # ruff: noqa: F811
 
@@ -45,3 +45,34 @@ def test_a_slow_first_backup_replaces_no_backup_store(serve, proxy, tmp_path):
         varve(*command, env=proxy.direct, check=False)
     varve(*command)
     expect_restores(serve, node, tmp_path / "restored")
+
+
+@pytest.fixture
+def restored_value(serve, proxy, tmp_path):
+    """After a slow backup's root has replaced that of a rival, which could not see its manifest."""
+    node = serve()
+    command = ("backup", "--node", node.address, "--to", BACKUPS)
+    varve(*command)
+
+    def hide_manifests(_, path):
+        if path.endswith("/storageinfo"):
+            return 200, b'{"Disks": [{"state": "ok"}, {"state": "ok"}, {"state": "offline"}]}'
+        return (200, b"<ListBucketResult/>") if "manifests%2F" in path else None
+
+    node.call("PUT", "key", "slow")
+    with held(proxy, "PUT", "/roots/", *command), running_proxy() as other:
+        other.store, other.intercept = proxy.store, hide_manifests
+        node.call("PUT", "key", "quick")
+        varve(*command)
+    varve("verify", "--store", BACKUPS)
+    varve("restore", "--from", BACKUPS, "--store", tmp_path / "restored")
+    return serve(tmp_path / "restored").call("GET", "key")
+
+
+def test_two_backups_leave_their_store_whole_while_drives_are_away(restored_value):
+    assert restored_value in (b"slow", b"quick")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/two-backups-replace-a-root.md")
+def test_the_later_of_two_backups_is_kept_while_drives_are_away(restored_value):
+    assert restored_value == b"quick"
