@@ -74,7 +74,7 @@ Timestamp StoreDateFor(const Freshness& freshness, Instant moment) {
 
 // An age counts from the read's arrival, or from the newest batch if that is later, so that it
 // never chases the clock.
-Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant now) {
+Result<Timestamp> AtAge(ReadRequest& request, const View& view, Instant now) {
   if (!LeaderHasWritten(view) || LacksOwnDate(request, view)) return NotYet();
   const Instant moment = std::max(request.arrived, view.applied_by);
   ClusterTime time = view.applied;
@@ -97,8 +97,10 @@ Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant no
         *ts > view.dated_ts && time.ts > view.dated_ts + kDoubtPatience &&
         std::ranges::none_of(state.calendar.unchecked,
                              [](const Calendar::Line& line) { return line.held > 0s; });
-    if (may_be_late && now < request.arrived + kLongestUnderWay) return NotYet();
-    return state.calendar.InEffectAt(*ts);
+    if (!may_be_late) return state.calendar.InEffectAt(*ts);
+    if (!request.doubt) request.doubt = {*ts, view.EstimateTime(now).ts + kClockGrain};
+    if (view.applied_ts() <= request.doubt->until) return NotYet();
+    return state.calendar.InEffectAt(request.doubt->ts);
   }
   if (!ts.Is(ErrorCode::kInvalid)) return ts;
   if (view.dated_ts < state.timeline.stepped.ts && !state.timeline.spans.back().HasDates() &&

@@ -30,6 +30,12 @@ struct ReadRequest {
   Instant arrived;
   // A node that has just started is given time to catch up before its lag counts.
   Instant node_started;
+  // An age's timestamp, which stands unless the first batch after `until` says otherwise.
+  struct Doubt {
+    Timestamp ts;
+    Timestamp until;
+  };
+  std::optional<Doubt> doubt;
 };
 
 // Whether the read may need the store's date, which with deputies this node must ask for itself.

@@ -1,0 +1,15 @@
+# An age showed a late write, once it had tired of waiting
+
+State: fixed before its release
+
+Cost: in a stall of the log, an age that falls in its last second waits for the next batch, even on a trusted clock
+
+**Found by** `ExactDates.LeaveALateWriteOutOfAnAgeBeforeItIsDated`, when its schedule moved.
+
+**How it showed.** The store held a write for 4 s. An age that reached back to the middle of that time showed it.
+
+**Cause.** Only a batch that is closed after a confirmation says that it was late. The read waited for that for 0.5 s from its arrival, and then answered anyway. A heartbeat can take as long, and the read may have arrived during the stall.
+
+**Fix.** It waits for a batch that was closed after the doubt arose, and gets `LAGGING` if none comes.
+
+**Tests.** That one, and `ExactDates.LeaveALateWriteOutOfAnAgeThatWaitedThroughTheStall`.
