@@ -15,13 +15,13 @@ The other clocks now only object. `WallReadings` holds a batch back for the seco
 | In that second | The batch's dates |
 | --- | --- |
 | Nothing contradicts the leader's clock | Are exact |
-| The store's clock or most nodes' do, or it is set back | Are left to the timeline, as before |
+| The store's clock or most nodes' do, or it is set back | [Are served only where no commit is in doubt](disputed-dates.md) |
 | It leaps ahead, which is a freeze or the correction of one | Are refused from the first commit that may have followed the freeze |
 
 Each batch also logs the reading at its close. A successor takes that as a lower bound only, since the writer's clock may have stopped. The upper bound is the earliest of the record's listed date,
 the moment at which the successor read it, and the bound on the next batch less the time between them. A record is listed before it is acknowledged, so a listing in milliseconds leaves no doubt.
 
-Both additions are optional fields. A leader of 0.3.0 drops them, and the timeline then answers for all earlier dates.
+Both additions are optional fields. A leader of 0.3.0 drops them, and all earlier dates are then refused.
 
 ## Whole seconds cannot be exact
 
@@ -64,4 +64,3 @@ About 20 bytes in each batch, up to 512 lines of about 35 bytes in the state, an
 - While the cluster's clock is slewed, a date can show a write from up to 10 ms after it.
 - A leader's clock that is wrong by less than the others can show makes dates wrong by as much. That is 10 ms and a round trip between nodes, or a heartbeat for a lone node on S3.
   It is 0.25 s for a dead leader's last second if a checkpoint holds it, since those records are gone.
-- While the leader's clock is disputed, a date can lack up to 1 s of writes by most nodes' clocks. One end-to-end test and the checkers still allow that, and only then.

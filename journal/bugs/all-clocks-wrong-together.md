@@ -21,3 +21,5 @@ a restore while they are all slow.
 **Tests.** `StoreClockAndDates`.
 
 `StoreClockAndDates.GoByTheClocksIfTheStoreIsAsWrongAsEveryNode` checks that dates then go by those clocks. [Dates and ages](../dates-and-ages.md) has the proof.
+
+A minority of followers with right clocks [is overruled](../disputed-dates.md#options-that-lost): `DisputedDates.OpenBugAreWrongIfOnlyOneFollowersClockIsRight`.

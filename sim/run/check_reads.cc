@@ -60,10 +60,11 @@ class ReadChecker {
     const auto is_within = [&](WorldTime when) {
       return when >= operation_->sent - age && when <= operation_->answered;
     };
+    const Timestamp seen = seen_[operation_->connection];
     const bool stepped =
         std::ranges::any_of(history_.step_times, is_within) ||
-        (step != history_.steps.end() && step->second <= operation_->answered + kLongestLook);
-    const Timestamp seen = seen_[operation_->connection];
+        (step != history_.steps.end() &&
+         (step->first <= seen || step->second <= operation_->answered + kLongestLook));
     const Duration gained = MostGained(clock - age, seen) + kGainGrain;
     Expect(clock + (stepped ? gained : std::min(gained, age / kSlewDivisor)) >= seen,
            "an age counts from after the connection's past");
@@ -196,20 +197,18 @@ class ReadChecker {
   std::map<std::string, uint64_t> contents_;
 };
 
-// The store's clock is always right. If nodes' may not be, its whole seconds and its delay are all
-// that bound a date.
+// The store's clock is always right, so a date is off only by an error that it cannot show.
 void CheckDates(History& history, const Truth& truth) {
-  const bool no_fault = history.troubles.empty() && history.walls_wrong_until == WorldTime::min();
-  for (const auto& [when, ts, clocks_right] : history.dates) {
-    const Duration slack = clocks_right ? kClockGrain : 2 * kClockTolerance;
+  const bool no_fault = history.troubles.empty() && history.walls_wrong_until.empty();
+  for (const auto& [when, ts, hidden] : history.dates) {
     if (!ts && no_fault) {
       history.Violate("the date at {} ns was refused with no fault", when.count());
     }
-    if (ts && *ts > truth.UpperBound(when + slack)) {
+    if (ts && *ts > truth.UpperBound(when + kClockGrain - hidden.least)) {
       history.Violate("the date at {} ns gave {}, which is too new by {} us", when.count(), *ts,
                       (*truth.LastMomentAtOrBefore(*ts) - when) / 1us);
     }
-    if (ts && *ts < truth.LowerBound(when - (clocks_right ? 0s : kClockTolerance + slack))) {
+    if (ts && *ts < truth.LowerBound(when - hidden.most)) {
       history.Violate("the date at {} ns gave {}, which is too old", when.count(), *ts);
     }
   }

@@ -142,7 +142,9 @@ struct ClockSighting {
 struct DateSighting {
   WorldTime when;
   std::optional<Timestamp> ts;
-  bool clocks_right = false;  // Every wall clock, from a little before the date until it was read.
+  // The errors of wall clocks that the store's whole seconds and its delay may have hidden, from a
+  // little before the date until it was read.
+  Lead hidden_error;
 };
 
 struct History {
@@ -154,8 +156,8 @@ struct History {
   std::list<Trouble> troubles;
   std::vector<StoppedClock> stopped_clocks;
   std::map<std::string, Duration> worst_wall_errors;  // So far, by node.
-  WorldTime walls_wrong_until = WorldTime::min();
-  std::map<uint64_t, Candidacy> candidacies;  // By the epoch's nonce.
+  std::map<Duration, WorldTime> walls_wrong_until;    // By their error.
+  std::map<uint64_t, Candidacy> candidacies;          // By the epoch's nonce.
   std::map<PanelId, Seating> seatings;
   std::vector<HorizonSighting> horizons;
   std::vector<ClockSighting> clocks;

@@ -76,12 +76,13 @@ Duration Nemesis::AtPausePoint(Process& process) {
 }
 
 void Nemesis::NoteClockErrors() {
-  WorldTime& wrong_until = stage_.history.walls_wrong_until;
-  wrong_until = std::min(wrong_until, stage_.world().now());
+  auto& wrong_until = stage_.history.walls_wrong_until;
+  for (auto& [error, until] : wrong_until) until = std::min(until, stage_.world().now());
   for (Machine& machine : stage_.machines) {
     Duration& worst = stage_.history.worst_wall_errors[machine.name()];
-    worst = std::max(worst, std::chrono::abs(machine.options().clock.wall_offset));
-    if (machine.options().clock.wall_offset != 0s) wrong_until = WorldTime::max();
+    const Duration error = machine.options().clock.wall_offset;
+    worst = std::max(worst, std::chrono::abs(error));
+    if (error != 0s) wrong_until[error] = WorldTime::max();
   }
 }
 

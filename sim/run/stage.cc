@@ -166,8 +166,13 @@ void Stage::InspectTimeline(const View& view) {
       const Duration when = std::chrono::floor<Duration>(world().now()) - ago;
       const Result<Timestamp> ts = view.AtDate(World::kGenesis + when);
       if (ts.ok() && (*ts > view.dated_ts || *ts < view.horizon())) continue;
-      history.dates.push_back({when, ts.ok() ? std::optional(*ts) : std::nullopt,
-                               when - 2 * kClockTolerance > history.walls_wrong_until});
+      Lead hidden;
+      for (const auto& [error, until] : history.walls_wrong_until) {
+        if (std::chrono::abs(error) <= 2 * kClockTolerance && when - 2 * kClockTolerance <= until) {
+          hidden = Hull(hidden, {error, error});
+        }
+      }
+      history.dates.push_back({when, ts.ok() ? std::optional(*ts) : std::nullopt, hidden});
     }
   }
 }

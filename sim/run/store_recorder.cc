@@ -103,6 +103,7 @@ class StoreRecorder::Tap : public Store {
 
   bool may_misplace() const override { return store_->may_misplace(); }
   bool has_exact_date() const override { return store_->has_exact_date(); }
+  bool may_round_dates_up() const override { return store_->may_round_dates_up(); }
   std::optional<Timestamp> date() const override { return store_->date(); }
 
  private:

@@ -86,6 +86,9 @@ class SimStore::Client : public Store {
 
   bool may_misplace() const override { return store_.conditions_.may_misplace; }
   bool has_exact_date() const override { return store_.conditions_.dates == StoreDates::kExact; }
+  bool may_round_dates_up() const override {
+    return store_.conditions_.dates == StoreDates::kRoundedUp;
+  }
   std::optional<Timestamp> date() const override { return date_at_zero_ + Uptime(); }
 
  private:
@@ -311,7 +314,9 @@ Task<Result<bool>> SimStore::Exists(const std::string& name) {
 
 Timestamp SimStore::Date() const {
   const Timestamp date = process_.WallTime();
-  return conditions_.dates == StoreDates::kWholeSeconds ? date - Duration(date.value) % 1s : date;
+  const Timestamp second = date - Duration(date.value) % 1s;
+  if (conditions_.dates == StoreDates::kRoundedUp) return second + 1s;
+  return conditions_.dates == StoreDates::kWholeSeconds ? second : date;
 }
 
 Task<Result<Bytes>> SimStore::Get(const std::string& name, GetOptions options) {

@@ -35,6 +35,7 @@ enum class StoreDates : uint8_t {
   kExact,         // As a directory's are.
   kWholeSeconds,  // As S3's are.
   kUnknown,       // Exact, but no node can tell. So their edges are never found.
+  kRoundedUp,     // To whole seconds, as Amazon's may be.
 };
 
 struct StoreConditions {

@@ -77,6 +77,7 @@ Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, 
   ClusterState state{.settings = settings, .horizon = std::min(horizon, ts)};
   state.format = format;
   state.timeline.spans = {{.until = ts}};
+  state.calendar.lines = {Calendar::Line::Quiet({})};
   if (restored_on) {
     state.lost_history = {ts + 1us, Timestamp::Max()};
     state.restored_on = *restored_on;

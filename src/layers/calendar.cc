@@ -2,8 +2,11 @@
 
 #include <cmath>
 #include <ranges>
+#include <span>
 
 #include <spdlog/spdlog.h>
+
+#include "base/limits.h"
 
 namespace varve {
 namespace {
@@ -22,6 +25,8 @@ constexpr size_t kFewLines = 32;
 constexpr double kMillion = 1e6;
 // A line that will do is kept this long, even once dates could read their own timestamps again.
 constexpr Duration kShortestDetour = 10s;
+// Disputed commits that are closer than this share a line, and no date between them is served.
+constexpr Duration kShortestQuiet = 500ms;
 
 Duration Times(Duration time, double factor) {
   return Duration(std::llround(static_cast<double>(time.count()) * factor));
@@ -52,6 +57,8 @@ Line LineThrough(const BatchDates& batch) {
   const Duration under_way = batch.acknowledged_after - batch.sent_by;
   if (batch.disputed) {
     line.disputed = true;
+    if (under_way > kLongestUnderWay && !line.IsQuiet())
+      line.held = under_way - kLongestUnderWay / 2;
   } else if (under_way < -kSlack) {
     line.lead = batch.sent_by - kSlack;
     line.doubt = line.lead - batch.acknowledged_after;
@@ -76,7 +83,7 @@ void Slope(const Line& last, const BatchDates& batch, Line& next) {
 }
 
 bool Continues(const Line& last, const BatchDates& batch, const Line& next) {
-  if (last.disputed || batch.disputed) return last.disputed == batch.disputed;
+  if (last.disputed || batch.disputed) return false;
   const bool detour_ends = last.lead != 0s && next.lead == 0s && batch.sent_by >= -kJitter &&
                            batch.last > last.anchor + kShortestDetour;
   return last.doubt == 0s && Admits(batch, last) && !detour_ends;
@@ -120,6 +127,43 @@ void MakeRoom(std::vector<Line>& lines) {
               lines.begin() + static_cast<ptrdiff_t>(last));
 }
 
+bool ShareADispute(const Line& last, const Line& next) {
+  return last.disputed && next.disputed && !last.IsQuiet() && !next.IsQuiet() && next.held == 0s &&
+         next.from < last.until + kShortestQuiet;
+}
+
+// The timestamps that hold the state at one date, both ends included.
+struct Choice {
+  Timestamp Nearest(Timestamp ts) const { return std::max(oldest, std::min(ts, newest)); }
+
+  Timestamp oldest{INT64_MIN};
+  Timestamp newest = Timestamp::Max();
+};
+
+// As Calendar::AtDate, for a date among these lines, which end the calendar if `choice` has no end.
+// Unset if it is in doubt which side of one of them the date lies on.
+std::optional<Timestamp> Among(Calendar disputed, Choice choice, Timestamp date,
+                               const Timeline& timeline, Timestamp dated_ts) {
+  const bool is_open = choice.newest == Timestamp::Max();
+  if (is_open) disputed.Extend(dated_ts);
+  const Timestamp made = timeline.MadeBy(date);
+  for (const Line& line : disputed.lines) {
+    if (line.IsQuiet()) continue;
+    if (std::max(line.until, line.anchor + line.held) > made) {
+      choice.newest = line.from - 1us;
+      if (!timeline.LacksNothing(choice.newest, date)) return std::nullopt;
+      return choice.Nearest(std::max(date, made));
+    }
+    choice.oldest = line.until;
+  }
+  if (is_open) {
+    if (!timeline.LacksNothing(dated_ts, date - kClockTolerance)) return std::nullopt;
+    if (!timeline.LacksNothing(dated_ts, date)) return dated_ts + 1us;
+    choice.newest = dated_ts;
+  }
+  return choice.Nearest(std::max(date, made));
+}
+
 }  // namespace
 
 Timestamp Calendar::Line::DateOf(Timestamp ts) const {
@@ -132,6 +176,11 @@ bool Calendar::Add(const BatchDates& batch) {
   if (!lines.empty()) {
     Line& last = lines.back();
     if (batch.last <= last.until) return false;
+    if (last.disputed && next.disputed) {
+      const Line before = last;
+      Append(next);
+      return before.IsQuiet() ? !lines.back().IsQuiet() : lines.back().from != before.from;
+    }
     if (Continues(last, batch, next)) {
       last.until = batch.last;
       return false;
@@ -153,11 +202,23 @@ bool Calendar::Add(const BatchDates& batch) {
 void Calendar::Append(Line line) {
   if (!lines.empty()) line.from = std::max(line.from, lines.back().until + 1us);
   if (line.from > line.until) return;
+  // The first line stays, since nothing is known of the commits before it.
+  if (lines.size() > 1 && lines.back().IsQuiet()) lines.pop_back();
+  if (!lines.empty() && ShareADispute(lines.back(), line)) {
+    lines.back().until = line.until;
+    return;
+  }
   if (lines.size() == kMostLines) MakeRoom(lines);
   spdlog::trace("from {} to {}, the date leads by {} us and gains {} ppm, {} us in doubt{}",
                 line.from, line.until, line.lead / 1us, line.gain_ppm, line.doubt / 1us,
                 line.disputed ? ", disputed" : "");
   lines.push_back(line);
+}
+
+void Calendar::Extend(Timestamp dated_ts) {
+  if (lines.empty()) return;
+  if (lines.back().IsQuiet()) return Append(Line::Quiet(dated_ts));
+  lines.back().until = std::max(lines.back().until, dated_ts);
 }
 
 Result<Timestamp> Calendar::AtDate(Timestamp date, const Timeline& timeline, Timestamp horizon,
@@ -167,7 +228,7 @@ Result<Timestamp> Calendar::AtDate(Timestamp date, const Timeline& timeline, Tim
   };
   const auto next = std::ranges::find_if(lines.rbegin(), lines.rend(), has_begun).base();
   Timestamp ts = date;
-  Timestamp shown{INT64_MIN};
+  Choice choice;
   if (next != lines.begin()) {
     const Line& line = next[-1];
     ts = TimestampOn(line, date);
@@ -176,21 +237,27 @@ Result<Timestamp> Calendar::AtDate(Timestamp date, const Timeline& timeline, Tim
       if (line.doubt == 0s) return ts;
       return Undated();
     }
-    shown = line.until;
+    choice.oldest = line.until;
   }
   const auto hidden = std::ranges::find(next, lines.end(), false, &Line::disputed);
-  const bool all_lined =
-      next != lines.end() && next == hidden && (next != lines.begin() || next->from <= horizon);
-  if (!all_lined) {
-    // Before a later line the date is past, and a mere estimate would be taken for the answer.
-    ASSIGN_OR_RETURN(ts,
-                     timeline.AtDate(date, hidden == lines.end() ? dated_ts : Timestamp::Max()));
-  }
   if (hidden != lines.end()) {
     if (hidden->DateOf(hidden->from) - hidden->doubt < date) return Undated();
-    ts = std::min(ts, hidden->from - 1us);
+    choice.newest = hidden->from - 1us;
+  } else if (const Timestamp estimate = timeline.Estimate(date); estimate > dated_ts) {
+    return estimate;
   }
-  return std::max(ts, shown);
+  const bool all_lined =
+      next == hidden && next != lines.end() && (next != lines.begin() || next->from <= horizon);
+  if (all_lined) return choice.Nearest(ts);
+
+  // Earlier releases drew no lines, so any timestamp of their spans may be a commit's.
+  const Timestamp made = timeline.MadeBy(date);
+  const bool is_unlined = next == lines.begin() && (lines.empty() || made < lines.front().from);
+  if (is_unlined && timeline.LacksNothing(made, date)) return made;
+  const std::optional<Timestamp> found = Among({{next, hidden}}, choice, date, timeline, dated_ts);
+  if (found && !is_unlined) return *found;
+  if (timeline.LacksNothing(horizon - 1us, date)) return std::min(date, horizon - 1us);
+  return Undated();
 }
 
 Timestamp Calendar::InEffectAt(Timestamp ts) const {
@@ -210,6 +277,16 @@ void Calendar::Forget(Timestamp horizon) {
     return !line.disputed && line.from <= horizon;
   });
   if (kept != lines.rend()) ForgetBelow(lines, kept->from);
+  // A lasting dispute needs only one line there.
+  const auto is_spare = [horizon](const Line& line) {
+    return line.disputed && line.until < horizon;
+  };
+  if (lines.empty()) return;
+  const auto first = std::find_if(lines.begin(), lines.end() - 1, is_spare);
+  const auto end = std::find_if_not(first, lines.end() - 1, is_spare);
+  if (first == end) return;
+  first->until = end[-1].until;
+  lines.erase(first + 1, end);
 }
 
 }  // namespace varve

@@ -33,7 +33,7 @@ struct BatchDates {
   Timestamp last;
   Duration sent_by{};
   Duration acknowledged_after{};
-  // The clocks disagreed, so the bounds mean nothing.
+  // The clocks disagreed, so the bounds give only the time between them.
   bool disputed = false;
 };
 
@@ -42,6 +42,9 @@ struct BatchDates {
 struct Calendar {
   // Commits up to `anchor` took effect at `anchor + lead`, and later ones along the line.
   struct Line {
+    // Says only that nothing was committed from `ts` until the next line.
+    static Line Quiet(Timestamp ts) { return {ts, ts, ts, {}, 0, {}, {}, /*disputed=*/true}; }
+    bool IsQuiet() const { return disputed && from == until; }
     Timestamp DateOf(Timestamp ts) const;
 
     // Nothing was committed between one line and the next.
@@ -54,6 +57,7 @@ struct Calendar {
     Duration doubt{};
     // How late its first batch took effect, if by over kLongestUnderWay.
     Duration held{};
+    // It says only where commits lie, and the timeline bounds their dates.
     bool disputed = false;
     OptionalFields optional_fields;
   };
@@ -61,12 +65,15 @@ struct Calendar {
   // Beyond this, the closest old ones are joined, and the dates that they cover are refused.
   static constexpr size_t kMostLines = 512;
 
-  // Takes a batch after all earlier ones. False if only the last line's `until` has changed.
+  // Takes a batch after all earlier ones. False if the last line only reaches further.
   bool Add(const BatchDates& batch);
   // Takes what `line` covers after the last line.
   void Append(Line line);
+  // Makes the last line reach `dated_ts`, as it does without saying so in a logged state.
+  void Extend(Timestamp dated_ts);
 
-  // As Timeline::AtDate, which answers where no line does, or only a disputed one.
+  // A timestamp with just the commits that had taken effect at `date`. Fails with kInvalid if any
+  // is in doubt. A result above `dated_ts` is an estimate, to wait for.
   Result<Timestamp> AtDate(Timestamp date, const Timeline& timeline, Timestamp horizon,
                            Timestamp dated_ts) const;
 

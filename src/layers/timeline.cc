@@ -19,8 +19,15 @@ Lead Rounded(Lead lead) {
 }
 
 // What to take from a date to get its timestamp. On a clock that is right, they are equal.
-Duration Shift(const Span& span) {
-  return std::chrono::abs(span.date.most) <= kClockGrain ? 0s : span.date.most;
+Duration Shift(Lead lead) { return std::chrono::abs(lead.most) <= kClockGrain ? 0s : lead.most; }
+Duration Shift(const Span& span) { return Shift(span.date); }
+
+// Of the true date. The two are logged within kClockTolerance of each other, before rounding. So if
+// they are further apart, the store's clock has since been set right.
+Lead TrueLead(const Span& span) {
+  const Lead both = Hull(span.date, span.store);
+  const Duration apart = both.width() - span.date.width() - span.store.width();
+  return apart > kClockTolerance ? span.date : both;
 }
 
 Duration Gained(const Span& earlier, const Span& later) {
@@ -140,15 +147,18 @@ Timestamp Timeline::belied_ts() const {
   return belied == spans.rend() ? Timestamp{} : belied->until;
 }
 
-Result<Timestamp> Timeline::AtDate(Timestamp date, Timestamp dated_ts) const {
-  const Span& last = spans.back();
-  const Timestamp estimate = date - std::min(std::max(last.date.least, {}), Shift(last));
-  if (estimate > dated_ts) return estimate;
-  const Found found = Newest(spans, [&](const Span& span) { return date - Shift(span); });
+Timestamp Timeline::Estimate(Timestamp date) const {
+  return date - std::min(std::max(spans.back().date.least, {}), Shift(spans.back()));
+}
+
+Timestamp Timeline::MadeBy(Timestamp date) const {
+  return Newest(spans, [&](const Span& span) { return date - Shift(TrueLead(span)); }).Toward(date);
+}
+
+bool Timeline::LacksNothing(Timestamp ts, Timestamp date) const {
+  const Found found = Newest(spans, [ts](const Span&) { return ts; });
   // The lower bound was read up to 2 s earlier, and a fast steady clock has gained since.
-  const Timestamp earliest = found.missed + found.span->date.least - 2 * kClockGrain;
-  if (earliest < date - kClockTolerance) return Undated();
-  return found.Toward(date);
+  return found.missed + TrueLead(*found.span).least - 2 * kClockGrain > date;
 }
 
 Result<Timestamp> Timeline::AtAge(Duration age, ClusterTime now, Timestamp store_date,

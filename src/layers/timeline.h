@@ -72,9 +72,13 @@ struct Timeline {
   // Every clock has been set back since this, so none of its readings until then can be trusted.
   Timestamp belied_ts() const;
 
-  // The newest timestamp with no commit from after `date`. Fails with kInvalid if it may lack one
-  // from over kClockTolerance before. A result above `dated_ts` is an estimate, to wait for.
-  Result<Timestamp> AtDate(Timestamp date, Timestamp dated_ts) const;
+  // About how far the log must be dated before `date` can be read.
+  Timestamp Estimate(Timestamp date) const;
+  // These two hold if either the store's clock or most nodes' were right.
+  // The newest timestamp with no commit from after `date`.
+  Timestamp MadeBy(Timestamp date) const;
+  // Whether every commit above `ts` is certainly from after `date`.
+  bool LacksNothing(Timestamp ts, Timestamp date) const;
 
   // The newest timestamp that is certainly `age` old, once the cluster's clock has reached `now`,
   // and the store's says `store_date`, in whole seconds or better. If it may be over kMaxLag older,

@@ -19,8 +19,11 @@ constexpr Duration kLatelyHeard = 1s;
 // No date is settled meanwhile, but without the listing some would be refused for good.
 constexpr Duration kListingPatience = 1min;
 constexpr Duration kWarningInterval = 1min;
+constexpr Duration kLongDispute = 10s;
 
 Duration Resolution(const Store& store) { return store.has_exact_date() ? kClockGrain : 1s; }
+// A store that may round up may round to the nearest second instead.
+Duration RoundingDoubt(const Store& store) { return store.may_round_dates_up() ? 1s : 0s; }
 
 // More than half of the clocks lead by at least the one bound, and by at most the other.
 Lead Median(std::vector<Lead> leads) {
@@ -104,15 +107,16 @@ Task<> ClusterClock::Inherit(UndatedBatches batches) {
             .List(std::string(kLogPrefix), after.substr(0, after.size() - 1), Lane::kClient)
             .OrAt(deadline, TimedOut());
     if (!listed.ok()) continue;
-    by_store = {DateOf(store_) + Resolution(store_), asked_at};
+    by_store = {DateOf(store_) + Resolution(store_) + RoundingDoubt(store_), asked_at};
     for (const ObjectInfo& object : *listed) {
-      dates[object.name] = object.modified;
-      if (object.modified && !IsWholeSecond(*object.modified)) resolution = 0s;
+      if (!object.modified) continue;
+      dates[object.name] = Unrounded(store_, *object.modified);
+      if (!IsWholeSecond(*object.modified)) resolution = 0s;
     }
     break;
   }
   for (UndatedBatch& batch : batches) batch.landed = dates[RecordName({batch.epoch, batch.slot})];
-  readings_.Inherit(batches, resolution, by_store);
+  readings_.Inherit(batches, resolution + RoundingDoubt(store_), by_store);
   dater_.Inherit(std::move(batches));
 }
 
@@ -167,7 +171,8 @@ void ClusterClock::HearNodes(const std::vector<NodeClock>& nodes) {
     after = std::min(after, node.heard_ts);
   }
   if (leads.empty()) return;
-  if (leads.size() == 2) leads.push_back(store);
+  // The store's readings are up to a second old, and the steady clock may have drifted since.
+  if (leads.size() == 2) leads.push_back(store + Lead{-2 * kClockGrain, 2 * kClockGrain});
   Lead lead = Median(leads);
   // A lone clock that is behind both the store's and the cluster's is outvoted by them.
   if (leads.size() == 1) {
@@ -193,7 +198,7 @@ void ClusterClock::OnConfirmed(ClusterTime closed, bool last) {
   const Timestamp date = DateOf(store_);  // First, so that a pause here only widens the reading.
   dater_.HearStore(date, closed, Read());
   const WallReading wall = WallReading::Take();
-  readings_.HearStore(date, Resolution(store_), wall);
+  readings_.HearStore(date, Resolution(store_) + RoundingDoubt(store_), wall);
   if (last) readings_.Confirm(wall);
 }
 
@@ -210,19 +215,23 @@ bool ClusterClock::Settle(bool last, ClusterState& state) {
   if (!listing_.empty()) return stepped;
   const bool bounds_moved = dater_.Settle(Read(), !last, timeline);
   const bool lines_moved = readings_.Settle(timeline.dated_ts(), state.calendar);
-  if (!bounds_moved) return stepped || lines_moved;
-  const Timestamp belied_ts = timeline.belied_ts();
-  for (Calendar::Line& line : state.calendar.lines) line.disputed |= line.from <= belied_ts;
+  if (bounds_moved) {
+    const Timestamp belied_ts = timeline.belied_ts();
+    for (Calendar::Line& line : state.calendar.lines) line.disputed |= line.from <= belied_ts;
+  }
   const Timeline::Span& span = timeline.spans.back();
-  if ((span.date.least < -kClockTolerance || span.date.most > kClockTolerance) &&
-      span.from >= origin_.ts && Now() >= warned_at_ + kWarningInterval) {
+  const bool far_off = bounds_moved && span.from >= origin_.ts &&
+                       (span.date.least < -kClockTolerance || span.date.most > kClockTolerance);
+  if ((far_off || readings_.disputed_for() > kLongDispute) &&
+      Now() >= warned_at_ + kWarningInterval) {
     warned_at_ = Now();
+    const Lead all = Hull(span.date, span.store);
     spdlog::warn(
         "the clocks of the nodes and the store are {} to {} ms ahead of the cluster's. Reads by "
-        "date are refused while those differ by over 1 s",
-        span.date.least / 1ms, span.date.most / 1ms);
+        "date are refused near any write while those disagree",
+        all.least / 1ms, all.most / 1ms);
   }
-  return true;
+  return stepped || bounds_moved || lines_moved;
 }
 
 void ClusterClock::Adjust(Duration change, Duration leap) {

@@ -14,12 +14,24 @@ namespace {
 constexpr Duration kLongestReading = 200us;
 // A clock that gives whole seconds may contradict this one only once in each.
 constexpr Duration kDisputeLife = 1s;
+// One reading counts for no more of that, so that no pause or stall ends a dispute.
+constexpr Duration kMostPerReading = kDisputeLife / 4;
 // A checkpoint does not keep its batches' records, so only later ones bear out their dates. They
 // must do so to within this, which allows for their own time on the way to the store.
 constexpr Duration kCutSlack = 250ms;
+// A correction rests on the quickest of this many readings, and must be known this closely.
+constexpr size_t kCorrectionReadings = 16;
+constexpr Duration kCorrectionGrain = kClockGrain / 2;
 
 // How far two right clocks can seem to part in this time.
 Duration Tolerance(Duration time) { return kClockGrain + time / kDriftDivisor; }
+
+// What the monotonic clock gains on the wall clock in `time`, to judge by two readings.
+Duration Gain(WallReading before, WallReading now, Duration time) {
+  const Duration passed = std::max<Duration>(Elapsed(before.at, now.at), 1ms);
+  const Duration gain = std::clamp(passed - (now.date - before.date), {}, passed / kDriftDivisor);
+  return gain * (time / 1ms) / (passed / 1ms);
+}
 
 // A cut's lines end as its last batch does.
 std::optional<Stamping> StampingOf(const UndatedBatch& batch) {
@@ -50,7 +62,7 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
     for (const auto& [last, lead] : batch.confirmed_late) confirmed[last] = last + lead;
     const std::optional<Stamping> own = StampingOf(batch);
     if (!own) {
-      bounds.push_front({.last = batch.closed.ts, .disputed = true});
+      bounds.push_front({.first = batch.closed.ts, .last = batch.closed.ts, .disputed = true});
       continue;
     }
     const Timestamp date = own->last + own->lead;
@@ -91,8 +103,9 @@ WallReading WallReading::Take() {
 
 std::optional<Stamping> WallReadings::Close(Timestamp first, Timestamp last, WallReading now) {
   Note(now);
+  now = Corrected(now);
   const Duration lead = now.date - last;
-  const bool disputed = now.at < disputed_at_ + kDisputeLife;
+  const bool disputed = dispute_left_ > 0s;
   unsettled_.push_back({first, last, lead, lead, disputed});
   unconfirmed_.push_back(now);
   if (disputed) return std::nullopt;
@@ -105,7 +118,8 @@ void WallReadings::Confirm(WallReading now) {
     BatchDates& batch = unsettled_[unsettled_.size() - unconfirmed_.size()];
     // Without any leap, which may be the start of an error.
     const auto [closed, closed_at] = unconfirmed_.front();
-    batch.acknowledged_after = std::min(now.date, closed + Elapsed(closed_at, now.at)) - batch.last;
+    batch.acknowledged_after =
+        std::min(Corrected(now).date, closed + Elapsed(closed_at, now.at)) - batch.last;
     if (Elapsed(closed_at, now.at) > kLongestUnderWay) {
       late_.push_back({batch.last, batch.acknowledged_after});
     }
@@ -117,14 +131,40 @@ void WallReadings::HearStore(Timestamp date, Duration resolution, WallReading no
   if (unconfirmed_.empty()) return;  // Such a date may be from before a freeze.
   const Timestamp asked = unconfirmed_.front().date;
   const Duration tolerance = Tolerance(Elapsed(last_.at, now.at));
-  if (date > now.date + tolerance || date + resolution < asked - tolerance) Dispute(now.at);
+  dispute_left_ -= std::min(
+      {Elapsed(std::exchange(store_heard_at_, now.at), now.at), kMostPerReading, dispute_left_});
+  if (date <= Corrected(now).date + tolerance && date + resolution >= asked - tolerance) return;
+  store_objected_ = true;
+  Dispute();
 }
 
 void WallReadings::HearNodes(Lead lead, Duration age, WallReading now) {
   Note(now);
+  const WallReading before = std::exchange(nodes_heard_, now);
+  const Duration expected = correction_.value_or(0s);
   // An upper bound from before a freeze of this machine is too low by all of it.
-  const bool is_ahead = lead.most < -Tolerance(age) && now.at - age > leapt_at_;
-  if (is_ahead || lead.least > Tolerance(age)) Dispute(now.at);
+  const bool is_ahead = lead.most < expected - Tolerance(age) && now.at - age > leapt_at_;
+  if (is_ahead || lead.least > expected + Tolerance(age)) {
+    Dispute();
+  } else if (!correction_) {
+    outvoted_by_.clear();
+    store_objected_ = false;
+    return;
+  }
+  lead.least -= Gain(before, now, age);  // It was carried forward on the monotonic clock.
+  if (outvoted_by_.size() == kCorrectionReadings) outvoted_by_.pop_front();
+  Lead best = lead;
+  for (const Lead earlier : outvoted_by_) {
+    best = {std::max(best.least, earlier.least), std::min(best.most, earlier.most)};
+  }
+  if (best.width() < -kCorrectionGrain) outvoted_by_.clear();
+  if (store_objected_ && !outvoted_by_.empty() && best.width() <= kCorrectionGrain) {
+    correction_ = std::min(best.least, best.most);
+  } else {
+    correction_.reset();
+    Dispute();
+  }
+  outvoted_by_.push_back(lead);
 }
 
 // A clock that leaps ahead has either just been frozen or just been set right after a freeze. So
@@ -132,8 +172,9 @@ void WallReadings::HearNodes(Lead lead, Duration age, WallReading now) {
 void WallReadings::Note(WallReading now) {
   const Duration passed = Elapsed(last_.at, now.at);
   const Duration leap = now.date - std::exchange(last_, now).date - passed;
-  if (leap < -Tolerance(passed)) Dispute(now.at);
+  if (leap < -Tolerance(passed)) Dispute();
   if (leap <= Tolerance(passed)) return;
+  if (correction_) Dispute();
   leapt_at_ = now.at;
   // Until others have borne this clock out, it may have been slow all along. Its dates would then
   // show earlier leaders' commits too soon.
@@ -145,17 +186,16 @@ void WallReadings::Note(WallReading now) {
   }
 }
 
-void WallReadings::Dispute(Instant now) {
+void WallReadings::Dispute() {
   // While a dispute lives, all that is not settled is marked already.
-  if (now < std::exchange(disputed_at_, now) + kDisputeLife) return;
+  if (std::exchange(dispute_left_, kDisputeLife) > 0s) return;
+  dispute_began_at_ = last_.at;
   for (BatchDates& batch : unsettled_) batch.disputed = true;
 }
 
 bool WallReadings::Settle(Timestamp dated_ts, Calendar& calendar) {
   if (dated_ts <= dated_ts_) return false;
-  if (!calendar.lines.empty()) {
-    calendar.lines.back().until = std::max(calendar.lines.back().until, dated_ts_);
-  }
+  calendar.Extend(dated_ts_);
   bool changed = !inherited_.empty();
   if (changed) SettleInherited(calendar);
   inherited_.clear();
@@ -171,7 +211,7 @@ bool WallReadings::Settle(Timestamp dated_ts, Calendar& calendar) {
 // store's agree.
 std::deque<BatchDates> WallReadings::InheritedBounds() const {
   std::deque<BatchDates> bounds = Bounds(inherited_, listing_resolution_, began_);
-  for (BatchDates& batch : bounds) batch.disputed |= disputed_at_ != kLongAgo;
+  for (BatchDates& batch : bounds) batch.disputed |= dispute_began_at_.has_value();
   if (!by_store_) return bounds;
   const std::deque<BatchDates> others = Bounds(inherited_, listing_resolution_, *by_store_);
   for (size_t i = 0; i < bounds.size(); ++i) {
@@ -188,7 +228,10 @@ void WallReadings::SettleInherited(Calendar& calendar) const {
   for (size_t i = 0; i < bounds.size(); ++i) {
     const BatchDates& batch = bounds[i];
     if (batch.disputed) {
-      calendar.Add(batch);
+      // A cut, or a batch with no Stamping, does not say where its commits begin.
+      const bool is_vague = inherited_[i].has_commits && batch.first == batch.last;
+      calendar.Add(
+          {.first = is_vague ? Timestamp{} : batch.first, .last = batch.last, .disputed = true});
       continue;
     }
     const std::vector<Calendar::Line>& lines = inherited_[i].lines;

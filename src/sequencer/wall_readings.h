@@ -18,7 +18,8 @@ struct WallReading {
 };
 
 // Dates each batch by the leader's own wall clock, and holds it back from the calendar until the
-// other clocks have had their chance to dispute that one (F9). It does no I/O.
+// other clocks have had their chance to dispute that one (F9). A clock that both the store's and
+// most nodes' contradict is corrected by the nodes', and checked as before. It does no I/O.
 class WallReadings {
  public:
   // Earlier leaders have dated the log up to `dated_ts`.
@@ -46,6 +47,9 @@ class WallReadings {
   void HearStore(Timestamp date, Duration resolution, WallReading now);
   // Most nodes' clocks lead this one by `lead`, by readings that are at most `age` old.
   void HearNodes(Lead lead, Duration age, WallReading now);
+  Duration disputed_for() const {
+    return dispute_left_ > 0s ? Elapsed(dispute_began_at_.value(), last_.at) : 0s;
+  }
 
   // Adds the batches up to the new `dated_ts`. True if that is a new state.
   bool Settle(Timestamp dated_ts, Calendar& calendar);
@@ -53,8 +57,11 @@ class WallReadings {
   std::vector<Calendar::Line> Unchecked() const;
 
  private:
+  WallReading Corrected(WallReading now) const {
+    return {now.date + correction_.value_or(0s), now.at};
+  }
   void Note(WallReading now);
-  void Dispute(Instant now);
+  void Dispute();
   std::deque<BatchDates> InheritedBounds() const;
   void SettleInherited(Calendar& calendar) const;
 
@@ -62,7 +69,15 @@ class WallReadings {
   const WallReading began_;
   WallReading last_;
   Instant leapt_at_ = kLongAgo;
-  Instant disputed_at_ = kLongAgo;
+  std::optional<Instant> dispute_began_at_;  // The last one.
+  // For how much longer the store's dates must bear this clock out before it is believed again.
+  Duration dispute_left_{};
+  Instant store_heard_at_ = began_.at;
+  WallReading nodes_heard_ = began_;
+  bool store_objected_ = false;
+  // The last leads of most nodes' clocks over this one, while they outvote it.
+  std::deque<Lead> outvoted_by_;
+  std::optional<Duration> correction_;
   UndatedBatches inherited_;
   Duration listing_resolution_{};
   std::optional<WallReading> by_store_;

@@ -8,9 +8,15 @@
 
 namespace varve {
 
+// A date that the store's clock had reached when it gave this one.
+inline Timestamp Unrounded(const Store& store, Timestamp date) {
+  return store.may_round_dates_up() ? date - 1s : date;
+}
+
 // The date that the store last gave, carried on to now. This machine's, if it has given none.
 inline Timestamp DateOf(const Store& store) {
-  return store.date().value_or(Executor::Current().WallTime());
+  const std::optional<Timestamp> date = store.date();
+  return date ? Unrounded(store, *date) : Executor::Current().WallTime();
 }
 
 // The date by the store's clock. If that agrees with this machine's, as far as its coarseness and a

@@ -1,4 +1,6 @@
 // Stores that a release before 0.2.0 may have restored, and then served (G3).
+#include <gtest/gtest-spi.h>
+
 #include "base/envelope.h"
 #include "catalog/format2.h"
 #include "table/table_builder.h"
@@ -22,7 +24,7 @@ class ServedRestore : public testing::Test {
     TableBuilder builder(storage, {World::kGenesis, 1});
     builder.Add({"k", kFirstWrite + 1s, RowKind::kInline, "second"});
     builder.Add({"k", kFirstWrite, RowKind::kInline, "first"});
-    builder.Add({"k", kBackup - 1s, RowKind::kInline, "restored"});
+    if (!backup_was_empty_) builder.Add({"k", kBackup - 1s, RowKind::kInline, "restored"});
     const BuiltTable built = std::move(builder).Finish();
     const TableInfo& table = built.info;
     cluster_.store().Write(ObjectName(ObjectKind::kTable, table.id), built.bytes);
@@ -52,6 +54,7 @@ class ServedRestore : public testing::Test {
   }
 
   OldCluster cluster_;
+  bool backup_was_empty_ = false;
 };
 
 TEST_F(ServedRestore, RefusesFromItsHorizonToItsFirstWriteAndNoMore) {
@@ -65,6 +68,12 @@ TEST_F(ServedRestore, RefusesFromItsHorizonToItsFirstWriteAndNoMore) {
     cluster_.Cycle();
     node.Restart();
   }
+}
+
+TEST_F(ServedRestore, OpenBugAnswersForItsLostTimeIfTheBackupWasEmpty) {
+  backup_was_empty_ = true;
+  const std::string found = Upgrade(kBackup + 1min).Get("k", kBackup + 5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "TOOOLD"), std::string(kAbsent));
 }
 
 TEST_F(ServedRestore, SoonHasAHorizonThatCanBeRead) {

@@ -122,14 +122,15 @@ class Story {
   }
 
   void CheckDate(Timestamp date) {
-    const Result<Timestamp> ts = timeline_.AtDate(date, timeline_.dated_ts());
-    if (!ts.ok() || *ts > timeline_.dated_ts()) return;
-    ++dates_served;
-    // The store bears out wrong nodes that are within the spread of its own readings.
-    const bool by_store = wrong_ == Wrong::kNodes;
-    const Duration spread = whole_seconds_ ? 1050ms : 70ms;
-    ASSERT_LE(Seen(*ts).value, (date + (by_store ? spread : kClockGrain)).value);
-    ASSERT_GE(Missed(*ts).value, (date - kClockTolerance - (by_store ? 1050ms : 0ms)).value);
+    const Timestamp ts = timeline_.MadeBy(date);
+    if (ts > timeline_.dated_ts()) return;
+    ASSERT_LE(Seen(ts).value, (date + kClockGrain).value);
+    for (Duration earlier = 0s; earlier <= 2s; earlier += 20ms) {
+      if (!timeline_.LacksNothing(ts, date - earlier)) continue;
+      ASSERT_GT(Missed(ts).value, (date - earlier).value);
+      ++dates_served;
+      return;
+    }
   }
 
   void CheckAge(Duration age) {
@@ -187,7 +188,7 @@ TEST(Timeline, NeedsNoNewStateWhileTheClocksKeepTime) {
     changes += timeline.Add({from, from + 249ms, {-noise, noise}, {-200ms, 200ms + noise}}) ? 1 : 0;
   }
   EXPECT_LE(changes, 3);
-  EXPECT_EQ(*timeline.AtDate(kStart + 1min, timeline.dated_ts()), kStart + 1min);
+  EXPECT_EQ(timeline.Estimate(kStart + 1min), kStart + 1min);
 }
 
 TEST(Timeline, KeepsRefusingDatesThatDriftTookPastTheLimit) {
@@ -195,8 +196,8 @@ TEST(Timeline, KeepsRefusingDatesThatDriftTookPastTheLimit) {
   timeline.Add({kStart, kStart + 10s, {-900ms, 0s}});
   timeline.Add({kStart + 11s, kStart + 50s, {-1100ms, 0s}});
   timeline.Add({kStart + 51s, kStart + 60s});
-  EXPECT_TRUE(timeline.AtDate(kStart + 5s, timeline.dated_ts()).ok());
-  EXPECT_TRUE(timeline.AtDate(kStart + 40s, timeline.dated_ts()).Is(ErrorCode::kInvalid));
+  EXPECT_TRUE(timeline.LacksNothing(kStart + 5s, kStart + 4s));
+  EXPECT_FALSE(timeline.LacksNothing(kStart + 40s, kStart + 39s));
 }
 
 TEST(Calendar, TakesNoEstimateForTheAnswerToADisputedDate) {
@@ -205,7 +206,7 @@ TEST(Calendar, TakesNoEstimateForTheAnswerToADisputedDate) {
   Calendar calendar;
   calendar.Add({.first = kStart, .last = kStart + 1900ms, .disputed = true});
   calendar.Add({kStart + 2s, kStart + 2s, 3s, 3s});
-  EXPECT_EQ(*calendar.AtDate(kStart + 4s, timeline, {}, kStart + 2s), kStart + 1s);
+  EXPECT_TRUE(calendar.AtDate(kStart + 4s, timeline, {}, kStart + 2s).Is(ErrorCode::kInvalid));
 }
 
 TEST(WallReadings, AreNotDisputedByADateFromBeforeTheElection) {
@@ -257,7 +258,7 @@ TEST(Dater, TakesNoLowerBoundFromAFastNodeThatTheStoreCannotBearOut) {
     dater.HearNodes({3s, 3s}, now.ts);
   }
   ASSERT_TRUE(dater.Settle(now, /*more=*/false, timeline));
-  EXPECT_TRUE(timeline.AtDate(kStart + 3100ms, now.ts + 1h).Is(ErrorCode::kInvalid));
+  EXPECT_FALSE(timeline.spans.back().HasDates());
 }
 
 TEST(LeadersWord, SaysNothingOfATimestampThatASlewCouldHaveMadeAfterIt) {
@@ -276,11 +277,15 @@ TEST(Timeline, KeepsTheDoubtsOfAnOldFormat) {
   Timeline timeline = format2::Upgrade(old, kStart + 1min).timeline;
   const Timestamp now = kStart + 2min;
   timeline.Add({kStart + 61s, now});
-  for (const Duration served : {5s, 25s, 45s, 65s}) {
-    EXPECT_EQ(*timeline.AtDate(kStart + served, now), kStart + served);
-  }
-  for (const Duration refused : {10s, 19s, 30s, 39s, 50s, 60s}) {
-    EXPECT_TRUE(timeline.AtDate(kStart + refused, now).Is(ErrorCode::kInvalid));
+  const auto is_bounded = [&](Timestamp date) {
+    return timeline.LacksNothing(timeline.MadeBy(date), date - 3 * kClockTolerance);
+  };
+  for (const Duration time : {5s, 25s, 45s, 65s}) EXPECT_TRUE(is_bounded(kStart + time));
+  for (const Duration time : {11s, 19s, 31s, 39s, 51s, 60s})
+    EXPECT_FALSE(is_bounded(kStart + time));
+  // 0.1.0's timestamps could trail their dates by a second, with no doubt listed.
+  for (Timestamp date = kStart; date <= kStart + 1min; date = date + 1s) {
+    EXPECT_TRUE(Calendar().AtDate(date, timeline, {}, now).Is(ErrorCode::kInvalid));
   }
   EXPECT_EQ(*timeline.AtAge(50s, {now}, now, now), now - 50s);
   EXPECT_TRUE(timeline.AtAge(75s, {now}, now, now).Is(ErrorCode::kInvalid));

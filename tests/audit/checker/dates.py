@@ -6,9 +6,9 @@ from itertools import combinations
 from audit.checker.causes import AFTERMATH
 from audit.checker.timeline import Timeline
 
-# A date is exact to within this many seconds.
+# Timestamps keep within this many seconds of the date.
 TOLERANCE = 1
-# While the clocks are right, it shows no write that was sent this long after it.
+# A date shows no write that was sent this long after it.
 GRAIN = 0.01
 # The log has the evidence for it this much later.
 SETTLING = 2
@@ -21,11 +21,12 @@ class Dates:
         self._timeline = timeline
         exits = timeline.events("exit")
         # From the start to the end of each process whose clock was wrong.
+        starts = [start for start in timeline.events("start") if start.clock_error]
         self._wrong = [
             (s.at, min((x.at for x in exits if x.node == s.node and x.at > s.at), default=math.inf))
-            for s in timeline.events("start")
-            if s.clock_error
+            for s in starts
         ]
+        self._wrong_nodes = [start.node for start in starts]
         # When two were first wrong at once, which may have been most of those that were heard.
         overlaps = (
             later[0] for first, later in combinations(self._wrong, 2) if later[0] < first[1]
@@ -50,12 +51,14 @@ class Dates:
     def _any_wrong(self, since: float, until: float) -> bool:
         return any(start <= until and since <= end for start, end in self._wrong)
 
-    def all_right(self, time: float) -> bool:
-        """Whether every clock was right from just before that time until a leader had dated it."""
-        until = time + SETTLING
-        for stop in self._timeline.in_force(["stopped"], time, until):
-            until = max(until, stop.at + SETTLING)
-        return not self._any_wrong(time - SETTLING, until)
+    def _led_wrongly(self, time: float) -> bool:
+        """Whether a leader with a wrong clock dated that time, which takes prompt probes."""
+        since, until = time - TOLERANCE, time + SETTLING
+        leaders = self._timeline.leaders(since, until)
+        return any(
+            node in leaders and start <= until and since <= end
+            for node, (start, end) in zip(self._wrong_nodes, self._wrong, strict=True)
+        )
 
     def disputed(self, time: float) -> bool:
         """Whether a wrong clock ran at about that time, while some right ones went unheard."""
@@ -68,4 +71,5 @@ class Dates:
     def sure(self, ts: int, asked_at: float) -> bool:
         """Whether the cluster had no cause to refuse that date."""
         time = self.time(ts)
-        return asked_at < self.outvoted and not self.in_doubt(time) and not self.disputed(time)
+        unsure = self.in_doubt(time) or self.disputed(time) or self._led_wrongly(time)
+        return asked_at < self.outvoted and not unsure

@@ -32,7 +32,7 @@ def clock_falls_behind(f: Forgery) -> None:
 @breaks("dates-are-right")
 def date_gives_an_earlier_state(f: Forgery) -> None:
     dates = f.real.dates
-    read = f.read("GETAT", "at", lambda r: r.dated and dates.all_right(dates.time(r.asked or 0)))
+    read = _undoubted_date(f)
     f.rewind(read, f.real.order.acknowledged.before(dates.time(read.asked or 0)) - 1)
 
 

@@ -10,6 +10,12 @@ from rig.clocks import Clock
 from rig.resp import Failure
 
 
+def restore_by_clock(clock, error, backups, store):
+    clock.set_wall_error(error)
+    restore = [*clock.prefix, BINARY, "restore", "--from", backups, "--store", store]
+    subprocess.run(restore, check=True)
+
+
 @pytest.mark.parametrize(
     ("restore_error", "node_error"), [(0, -3600), (-3600, -3600), (3600, 0), (0, 3600)]
 )
@@ -25,10 +31,8 @@ def test_a_cluster_restored_under_a_wrong_clock_refuses_what_it_lacks(
 
     restored = start_cluster(nodes=0, store=store)
     clock = Clock(restored.directory / "clock")
-    clock.set_wall_error(restore_error)
     time.sleep(1.1)  # S3 gives its date in whole seconds.
-    restore = [*clock.prefix, BINARY, "restore", "--from", backups, "--store", store]
-    subprocess.run(restore, check=True)
+    restore_by_clock(clock, restore_error, backups, store)
     clock.set_wall_error(node_error)
     first = restored.add_node(prefix=clock.prefix)
     written = wait_until(lambda: first.call("PUT", "stock", 11), "a write")
@@ -39,9 +43,22 @@ def test_a_cluster_restored_under_a_wrong_clock_refuses_what_it_lacks(
     assert isinstance(refusal, Failure)
     assert refusal.text.startswith("TOOOLD")
     assert db("GETAT", written, "stock")[1][0][0] == b"11"
-    time.sleep(1.1)  # A date is exact only to within 1 s.
     by_date = db("GETAT", datetime.datetime.now(datetime.UTC).isoformat(), "stock")
     assert isinstance(by_date, Failure) or by_date[1][0][0] == b"11"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/dates-that-are-not-exact.md"
+)
+def test_a_fast_clock_at_a_restore_leaves_no_timestamp_ahead(start_cluster, new_store):
+    [node] = start_cluster(nodes=1).nodes
+    backups, store = new_store(), new_store()
+    wait_until(lambda: node.call("PUT", "stock", 10), "a write")
+    varve("backup", "--node", node.address, "--to", backups)
+    restored = start_cluster(nodes=0, store=store)
+    restore_by_clock(Clock(restored.directory / "clock"), 3600, backups, store)
+    first = restored.add_node()
+    assert wait_until(lambda: first.call("PUT", "stock", 11)) / 1e6 < time.time() + 60
 
 
 def test_a_restore_skips_the_timestamps_of_a_cluster_that_was_ahead(

@@ -20,6 +20,13 @@ def true_date():
     return datetime.datetime.now(datetime.UTC).isoformat()
 
 
+def read_between_writes(node):
+    node.call("PUT", "other", "before")
+    date = true_date()
+    node.call("PUT", "other", "after")
+    return node.call("GETAT", date, "other")
+
+
 def test_a_fast_first_node_does_not_move_the_clock_of_a_cold_start(start_cluster):
     cluster = start_cluster(nodes=1)
     cluster.nodes[0].kill()
@@ -30,7 +37,7 @@ def test_a_fast_first_node_does_not_move_the_clock_of_a_cold_start(start_cluster
 
     nodes = [fast, cluster.add_node(), cluster.add_node()]
     written = nodes[-1].call("PUT", "k", "v")
-    time.sleep(1)  # A date may lack the writes of the second before it.
+    wait_until(lambda: fast.call("GETAT", true_date(), "k"), "the write to be out of doubt")
     for node in nodes:
         node.call("NOW")
         assert node.call("GETAT", true_date(), "k")[1] == [[b"v", written]]
@@ -63,7 +70,7 @@ def test_dates_are_right_while_the_clusters_clock_is_ahead(start_cluster):
     for clock in clocks:
         clock.set_wall_error(0)
     wait_until(lambda: "ahead of the cluster's" in cluster.leader().log(), "a warning", 20)
-    wait_until(lambda: nodes[0].call("GETAT", true_date(), "k"), "dates to be served")
+    wait_until(lambda: read_between_writes(nodes[0]), "the clocks to agree")
     date = true_date()
     time.sleep(0.05)  # Clocks are compared to 10 ms.
     assert nodes[0].call("PUT", "k", "later") / 1e6 > time.time() + 200

@@ -5,7 +5,7 @@ namespace varve::sim {
 namespace {
 
 // The first node back from each power cut has a clock that is 0.4 s slow. Returns a read by the
-// date at which the last cut ended.
+// date just past the second in which the store leaves the last write in doubt.
 std::string ReadByDateAfterColdStarts(int starts) {
   TestCluster cluster;
   TestNode& slow = cluster.node("n0");
@@ -17,7 +17,7 @@ std::string ReadByDateAfterColdStarts(int starts) {
     cluster.RunFor(2s);
     slow.Restart();
     cluster.Put("k", "v");
-    date = cluster.outside().WallTime();
+    date = cluster.outside().WallTime() + 1200ms;
     cluster.RunFor(2s);
     cluster.node("n1").Restart();
     cluster.node("n2").Restart();

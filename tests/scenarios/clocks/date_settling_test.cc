@@ -10,7 +10,9 @@ TEST(DateSettling, GoesByTheLogAndNotByTheTimeThatPasses) {
   constexpr Timestamp kDate{1'800'000'000'000'000};
   const Instant began = Instant{} + 1h;
   ReadRequest request{When::Date(kDate), began, began};
-  View view{.state = std::make_shared<const ClusterState>(),
+  ClusterState state;
+  state.calendar.Add({.first = kDate - 1h, .last = kDate - 1h});
+  View view{.state = std::make_shared<const ClusterState>(state),
             .applied = {kDate + 1s},
             .applied_by = began,
             .leadership = std::make_shared<const Leadership>()};

@@ -43,7 +43,7 @@ TEST_F(Dates, ReadAtTheirOwnTimestampsWhileTheClocksAreRight) {
 TEST_F(Dates, AFastFirstNodeDoesNotMoveTheClock) {
   StartColdWith(5min);
   cluster_.Put("k", "alone");
-  cluster_.RunFor(100ms);
+  cluster_.RunFor(1100ms);  // Only the store's clock is right, and it may give whole seconds.
   const When alone = TrueDate();
   StartTheRest();
   cluster_.Put("k", "together");

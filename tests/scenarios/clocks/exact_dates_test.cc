@@ -1,7 +1,7 @@
 // With right clocks, a date shows what was acknowledged before it and nothing sent after it (F9).
 #include <gtest/gtest-spi.h>
 
-#include "tests/scenarios/stories.h"
+#include "tests/scenarios/clocks/exact_dates.h"
 
 namespace varve::sim {
 namespace {
@@ -9,65 +9,6 @@ namespace {
 using testing::AnyOf;
 using testing::Contains;
 using testing::Each;
-
-class ExactDates : public testing::Test {
- protected:
-  Timestamp TrueDate() { return cluster_.outside().WallTime(); }
-  TestNode& AddNodes(int count, ClockError clock = {}) {
-    for (int i = 0; i < count; ++i) cluster_.AddNode({.clock = clock, .trust_clock = false});
-    cluster_.Put("k", "old");
-    cluster_.RunFor(3s);
-    return cluster_.leader();
-  }
-  // Notes the date of each acknowledgement, and one shortly before the next write.
-  void WriteFor(Duration time, Duration spacing = 30ms) {
-    for (const Timestamp end = TrueDate() + time; TrueDate() < end;) {
-      const std::string value = std::to_string(states_.size());
-      cluster_.Put("k", value);
-      states_.emplace_back(TrueDate(), value);
-      cluster_.RunFor(spacing);
-      states_.emplace_back(TrueDate() - kClockGrain, value);
-    }
-  }
-  std::set<std::string> Answers() {
-    cluster_.RunFor(5s);
-    std::set<std::string> answers;
-    for (const auto& [date, value] : states_) {
-      const std::string found = cluster_.leader().Get("k", When::Date(date));
-      answers.insert(found == value ? "exact" : found);
-    }
-    return answers;
-  }
-  void CrashAtEachPhaseOfASecond() {
-    for (int i = 0; i < 8; ++i) {
-      WriteFor(3s + i * 125ms - Duration(TrueDate().value) % 1s);
-      cluster_.CutPower();
-      cluster_.RunFor(1500ms);
-      states_.emplace_back(TrueDate(), states_.back().second);
-      RestartAll(cluster_);
-    }
-  }
-  // Holds "new" back in the store. Gives a date halfway through, at which LATEST gave "old".
-  Timestamp LandLate(
-      Duration hold, Callback at_end = [] {}, Fate fate = Fate::kHold, Duration after = 2s) {
-    cluster_.Set("lease", 20s);
-    cluster_.Put("k", "old");
-    TestNode& leader = cluster_.leader();
-    SimStore::Trap records(cluster_.store(), Creates("log/", leader), fate);
-    auto write = leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
-    cluster_.RunFor(hold / 2);
-    const Timestamp date = TrueDate();
-    EXPECT_EQ(leader.Get("k"), "old");
-    cluster_.RunFor(hold / 2);
-    at_end();
-    records.Release();
-    cluster_.RunFor(after);
-    return date;
-  }
-
-  TestCluster cluster_{{.nodes = 0, .settings = {.retention = 24h, .checkpoint_interval = 700ms}}};
-  std::vector<std::pair<Timestamp, std::string>> states_;
-};
 
 TEST_F(ExactDates, SurviveCrashesOfEveryNode) {
   AddNodes(3);
@@ -86,6 +27,15 @@ TEST_F(ExactDates, SurviveFailoversAndHandoversOnASlowStore) {
     cluster_.RunFor(5s);
   }
   EXPECT_THAT(Answers(), Each("exact"));
+}
+
+TEST_F(ExactDates, SurviveAStoreThatRoundsItsDatesUp) {
+  cluster_.store().conditions().dates = StoreDates::kRoundedUp;
+  AddNodes(3);
+  WriteFor(5s);
+  EXPECT_THAT(Answers(), Each("exact"));
+  CrashAtEachPhaseOfASecond();
+  EXPECT_THAT(Answers(), Each(AnyOf("exact", "ERR")));
 }
 
 TEST_F(ExactDates, SurviveDriftAPauseAndACrash) {
@@ -160,6 +110,21 @@ TEST_F(ExactDates, LeaveALateWriteOutOfAnAgeBeforeItIsDated) {
     EXPECT_THAT(cluster_.nodes()[i % 3].Get("k", When::Ago(TrueDate() - date)),
                 testing::MatchesRegex("old|[0-9]+"))
         << i;
+  }
+}
+
+TEST_F(ExactDates, LeaveALateWriteOutOfAnAgeThatWaitedThroughTheStall) {
+  TestNode& leader = AddNodes(3);
+  cluster_.Set("checkpoint-interval", 1h);
+  for (TestNode& node : cluster_.nodes()) {
+    cluster_.RunFor(5s);
+    std::optional<Pending<std::string>> read;
+    LandLate(3s, [&] {
+      read = node.GetAsync("k", When::Ago(2s));
+      leader.SubmitAsync(Write(OpKind::kPut, "other", "v"));
+      cluster_.RunFor(1s);
+    });
+    EXPECT_EQ(read.value().get(), "old");
   }
 }
 

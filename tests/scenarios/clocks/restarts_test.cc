@@ -108,7 +108,7 @@ TEST_P(Restarts, NeitherStopTheHorizonNorHurryIt) {
   }
 }
 
-TEST_P(Restarts, OnAStoreThatIsALittleSlowCostNoDateOrAge) {
+TEST_P(Restarts, OnAStoreThatIsALittleSlowCostNoAgeOrQuietDate) {
   for (const Duration slower : {1050ms, 150ms}) {
     cluster_.store().StepWallClock(-slower);
     AddNodes(cluster_.nodes().empty() ? 3 : 0);
@@ -120,9 +120,10 @@ TEST_P(Restarts, OnAStoreThatIsALittleSlowCostNoDateOrAge) {
     EXPECT_LT(TrueDate().ts - cluster_.Put("other", "v"), kClockTolerance);
     for (Duration since = 0s; since < 20s; since += 250ms) {
       const When date = When::Date(before.ts + since);
-      // Whole seconds, once their edges are found, show the nodes to be over 1 s off the store.
-      if (GetParam() == StoreDates::kExact)
-        EXPECT_EQ(cluster_.follower().Get("k", date), "old") << since / 1ms;
+      // Either clock may be the right one, so no date near a write can be served.
+      const bool is_quiet = since < 8s && GetParam() == StoreDates::kExact;
+      const std::string found = cluster_.follower().Get("k", date);
+      EXPECT_THAT(found, AnyOf("old", is_quiet ? "old" : "ERR")) << since / 1ms;
       EXPECT_EQ(cluster_.follower().Get("k", AgeOf(date)), "old") << since / 1ms;
     }
   }
@@ -157,7 +158,9 @@ TEST_P(Restarts, AreNotNeededToForgetOneWrongDateFromTheStore) {
     cluster_.store().StepWallClock(-error);
     for (Duration since = -2s; since < 3s; since += 100ms, cluster_.RunFor(100ms)) {
       ASSERT_EQ(cluster_.follower().Get("k", AgeOf(before)), "old");
-      ASSERT_EQ(cluster_.follower().Get("k", When::Date(before.ts + since)), "old");
+      const bool is_near = std::chrono::abs(since) < kClockTolerance;
+      ASSERT_THAT(cluster_.follower().Get("k", When::Date(before.ts + since)),
+                  AnyOf("old", is_near ? "ERR" : "old"));
     }
   }
 }

@@ -30,11 +30,8 @@ def dates_are_right(e: Evidence, v: Verdict) -> None:
         if read.dated and read.asked and read.request.received < e.dates.outvoted:
             time = e.dates.time(read.asked)
             if read.ts is not None:
-                margin = 0 if e.dates.all_right(time) else TOLERANCE
-                misses = read.ts < e.order.acknowledged.before(time - margin)
-                exact = not margin or e.dates.sure(read.asked, read.request.received)
-                slack = GRAIN if exact else TOLERANCE
-                foresees = e.order.birth(read.ts) > time + slack
+                misses = read.ts < e.order.acknowledged.before(time)
+                foresees = e.order.birth(read.ts) > time + GRAIN
                 v.expect(not misses and not foresees, time, read, tested=e.dates.in_doubt(time))
             elif read.request.error == "ERR":
                 v.expect(True)
