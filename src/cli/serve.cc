@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/certificate.h"
+#include "cli/exit.h"
 #include "cli/node_process.h"
 #include "cli/options.h"
 #include "cli/status_port.h"
@@ -95,6 +96,7 @@ Task<Status> Serve(ServeOptions options) {
   options.server.max_connections = FitConnections(options.server.max_connections, options.threads);
 
   StopSignals signals;
+  std::optional<ExitDeadline> deadline;
   NodeProcess process(options);
   const StatusPort status_port(process, std::move(ports.http), {options.server.password, page_tls});
   const Promise<Status> end;
@@ -105,6 +107,7 @@ Task<Status> Serve(ServeOptions options) {
   const auto peers = [&] { return PeersOf(process, options.name); };
   if (tls) running.Spawn(KeepRenewed(tls, options.tls, tls_stamp, advertised.host, peers));
   const Status outcome = co_await end.future();
+  deadline.emplace(outcome);
   running.Cancel();
   co_await process.Stop();
   if (outcome.ok()) spdlog::info("stopped");

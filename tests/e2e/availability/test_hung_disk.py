@@ -1,11 +1,12 @@
-"""A cache disk that hangs is a miss."""
+"""A cache disk that hangs is a miss, and no disk that hangs keeps a node from exiting."""
 
 import os
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness import wait_until
+import redis
+from harness import varve, wait_until
 
 
 @pytest.fixture(autouse=True)
@@ -88,3 +89,14 @@ def test_a_node_stops_and_starts(start_cluster, monkeypatch):
 
     flag.unlink()
     wait_until_the_disk_is_read(node, values)
+
+
+def test_a_node_exits_though_its_store_hangs(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("TSAN_OPTIONS", "report_thread_leaks=0", prepend=":")
+    store = tmp_path / "volume" / "units"  # The library hangs only folders of this name.
+    varve("init", "--store", store)
+    node = start_cluster(nodes=1, store=store).leader()
+    (tmp_path / "volume.hung").touch()
+    with pytest.raises(redis.ResponseError):
+        node.call("SET", "k", "v")
+    node.interrupt()
