@@ -12,6 +12,8 @@ Cost: while its lists are over 32 KiB, a leader sends one more get a second, and
 
 **Fix.** The leader also reads the whole chain in turn, one delta a second, with no time limit. So the next checkpoint after a pass is whole. Reading all at each checkpoint would hold up flushes.
 
+In the same trial, the first checkpoint, 20 s after the damage, was then whole. With checkpoints back to back, the chain took 10 more to be replaced, four times of four. So where they come several times a second, chance was quicker.
+
 **What is left.** If every node stops before then, the delta must be put back or a backup restored, as for a damaged manifest.
 
 **Test.** `LongChain.WithAnyEarlierDeltaDamagedIsReplacedOnceAllHaveBeenReadBack`.
