@@ -36,6 +36,7 @@ describes it as it is now.
 ## Clocks
 
 - [Exact dates from the leader's own clock](exact-dates.md)
+- [Dates while the clocks disagree](disputed-dates.md)
 - [Reads by date when wall clocks are wrong](wrong-clocks.md)
 - [Machines that freeze together with their clocks](frozen-machines.md)
 - [Dates and ages from logged evidence](dates-and-ages.md)
@@ -142,3 +143,4 @@ describes it as it is now.
 - [Where the manual contradicted itself](contradictions.md)
 - [A review of the limits and excuses that followed failing runs](review-of-excuses.md)
 - [A review of four proofs that no server can fix a bug](review-of-four-proofs.md)
+- [What came of the leads](leads.md)

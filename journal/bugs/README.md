@@ -5,18 +5,15 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
-| [Backups kept getting `FULL` in a store that was under half full](backup-needs-more-room.md) | partly fixed. [A step still runs without the reserve.](backup-step-runs-without-reserve.md) | a backup store holds 64 KiB of filler, and up to four times its manifest |
-| [A backup in little room runs without its reserve](backup-step-runs-without-reserve.md) | open. Half of it came with [a fix](backup-needs-more-room.md), which stays because the old bug was far more common. | none yet |
-| [A node replaced a good certificate with one that peers refuse](bad-renewal-replaces-good-certificate.md) | partly fixed | a new authority takes three steps, or a restart |
+| [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [Some dates are still inexact or refused](dates-that-are-not-exact.md) | open | none yet |
-| [A failover takes far more than a dozen requests](failover-takes-thirty-requests.md) | open | none yet |
+| [A failover takes far more than a dozen requests](failover-takes-thirty-requests.md) | partly fixed | on a slow store, a follower asks its peers after a lease or 2.25 creates of silence, where it allowed four creates |
 | [A small store can be full again just after it has room](full-again-just-after-room.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [Valkey GLIDE cannot be given several nodes' addresses](glide-refuses-several-addresses.md) | open | none |
-| [Going back to 0.3.0 does not roll once peers must prove the password](going-back-strands-nodes.md) | open. It came with the fix of [a worse bug](store-reader-joins-as-peer.md). | none yet |
 | [A directory that loses its last records is served in silence](lost-tail-with-no-note.md) | open | none yet |
-| [MinIO destroys what it wrote without one drive, if another is replaced before it has healed](minio-purges-unhealed-objects.md) | open | none yet |
+| [A cut-off follower refuses `RECENT` if MinIO is 0.3 s or more away](recent-refused-on-a-distant-minio.md) | open | none yet |
 | [A proxy that repeats an old write, while MinIO hides the log's end, loses a write](repeated-write-lowers-a-mark.md) | open. No fix can exist. | none |
 | [Eight elections in a row that are cut short leave no leader on MinIO](rounds-run-out.md) | open. It came with the fix of [a worse bug](false-miss-loses-writes.md). | none |
 | [Smaller refusals and needless failovers](smaller-refusals.md) | open | none yet |
@@ -24,7 +21,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Tests that failed beside a starved MinIO](tests-that-need-a-quick-minio.md) | two tests are mended, one failure is traced, and one is not | none |
 | [Fresh seeds that fail](three-fresh-seeds.md) | partly fixed | none |
 | [An upgrade from 0.2.0 loses the last records if MinIO misses them meanwhile](upgrade-misses-the-end-of-an-old-log.md) | open | none |
-| [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [A follower that drops a push loses its verdict, if the leader collects the log at once](dropped-push-loses-a-verdict.md) | open, only with the simulator's tunings | none |
 | [Many failovers in a full store use up its reserve](failovers-use-up-the-reserve.md) | open | none yet |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
@@ -34,35 +30,48 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [Large values that no write waited for stayed in memory](abandoned-values-stay-in-memory.md) | fixed | while all uploads are busy, the queue is looked through every 50 ms |
 | [A MinIO with two drives was told to give up its parity](advice-for-two-drives.md) | fixed | none |
+| [The simulator's check of ages missed a step before a freeze](age-check-misses-a-step.md) | fixed; the answer was right | none |
+| [An age showed a late write, once it had tired of waiting](age-guesses-after-a-stall.md) | fixed before its release | in a stall of the log, an age that falls in its last second waits for the next batch, even on a trusted clock |
 | [A simulated age seemed to be ahead of the cluster's clock](age-seems-ahead-of-the-clock.md) | fixed, in the checker | none |
 | [For a second after a stall, an age showed a write that had only just landed](age-shows-a-late-write-at-first.md) | fixed, for a stall of over about 1.5 s, if the next batch lands within 0.5 s | the state is logged once more after a stall. A short age waits up to 0.5 s while over 2.5 s of the log are undated. |
+| [A store that rounds its dates up disputed every leader's clock](amazon-rounds-dates-up.md) | fixed before its release, but never run on Amazon S3 | on Amazon's S3, a slow clock can go unnoticed for 1 s more, and dates beside a crash are refused for 1 s longer |
+| [Backups kept getting `FULL` in a store that was under half full](backup-needs-more-room.md) | fixed, at [the second attempt](backup-step-runs-without-reserve.md) | a backup store holds 64 KiB of filler, and up to four times its manifest |
 | [A backup that outlived its store destroyed the next one's](backup-outlives-its-store.md) | fixed | One more get for each object that a backup or a restore writes. |
 | [A backup met a damaged value, and still succeeded](backup-passes-known-damage.md) | fixed | backups to a damaged store fail until the object is put back, or a new store is used |
 | [A backup store refused the cluster that made its newest backup](backup-refuses-its-own-cluster.md) | fixed | none |
 | [After an upgrade from 0.1.0, `backup` spun for a whole retention](backup-spins-after-upgrade.md) | fixed | none |
+| [A backup in little room runs without its reserve](backup-step-runs-without-reserve.md) | fixed. Half of it came with [a fix](backup-needs-more-room.md). | the filler is in eight pieces, and is listed before and after each copy and before each step |
+| [A node replaced a good certificate with one that peers refuse](bad-renewal-replaces-good-certificate.md) | fixed, if a peer that runs this release answers | a new authority takes three steps, or a restart |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | fixed | one more request for each blob, while even the quickest takes over 0.6 s |
 | [A bucket's expiry rule went unnoticed](bucket-expires-live-objects.md) | fixed, as far as a client of the bucket can. It cannot keep a new rule from deleting objects that are already old enough | two short listings and two `HEAD`s in each trial, which a leader runs every 30 s. |
+| [A candidate slept through its rival's victory](candidate-sleeps-through-a-rival.md) | fixed | four requests a second while a candidate waits out a lease |
 | [A crowd of `CLIENT LIST`s takes memory that nothing counts](client-list-crowd.md) | fixed | a list of over 128 connections waits its turn for memory as a large read does, and gets `OVERLOADED` after 40 s |
 | [The tools and the Python client failed behind a working balancer](clients-behind-a-balancer.md) | fixed | a tool that is given one silent address gives up after 12 s, not 6 |
-| [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it |
+| [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed, but for the copies that are listed below | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it |
 | [A crowd of large pages waited many seconds for memory](crowd-of-pages-waits-for-memory.md) | fixed for pages | a page that has waited 2 s has at most 256 rows |
+| [A damaged delta in the middle of a chain was found only by chance](damaged-delta-found-by-chance.md) | fixed | while its lists are over 32 KiB, a leader sends one more get a second, and reads at most about 1 MiB a second |
 | [Beside a crash, a date lacked acknowledged writes or was refused](date-refused-beside-a-crash.md) | fixed, but for [stores that list whole seconds](dates-that-are-not-exact.md) | about 20 bytes in each batch, and a list in the state |
 | [A date or an age showed a write that landed long after it](date-shows-write-that-landed-later.md) | fixed, but for [writes that land within 0.5 s](dates-that-are-not-exact.md) | a line of the calendar for each late batch |
 | [Deleted values can stay in a quiet store for good](deleted-data-never-freed.md) | fixed | a step of compaction looks up each sample that it newly draws, in the runs above it |
 | [Followers of a dismissed leader understated their lag](dismissed-leader-understates-lag.md) | fixed | with deputies, a follower's lag reads up to 50 ms higher |
+| [A date lacked writes while a clock was disputed, or before an upgrade](disputed-dates-are-guessed.md) | fixed | such dates get `ERR` if a write lies near, and so do dates from before the upgrade |
 | [Scans of small documents fail where they should be slowed](document-scans-fail-together.md) | fixed | on a busy store a page of large values is shorter, its scan drops what it had read ahead, and the gets under way at its end are wasted |
 | [A drain left a slow write unanswered](drain-leaves-slow-write-unanswered.md) | fixed | none |
 | [A new leader's first cut forgot the batches that it had yet to date](early-cut-forgets-undated-batches.md) | fixed | if that leader dies too, their dates may be refused |
 | [Each failover left an empty folder in a directory store](empty-log-folders.md) | fixed | each collection of the log reads one folder more |
 | [Stale reads when every clock that a read relies on has stopped](every-clock-stopped.md) | fixed for default settings. For the rest, no fix can exist. | a node that reads its hypervisor's clock makes the round trip for fresh reads, unless it has `--trust-host-clock` |
+| [A write that Python's `execute` gave up on could land later](execute-has-no-deadline.md) | fixed, unless the node runs 0.3.0 | such a call is given up after `timeout`, like any write, and raises 3 s after that. A `GETDEL` of a huge value from a slow store may need a longer `timeout`. |
+| [Python's `execute` could name a shared connection](execute-names-a-shared-connection.md) | fixed | `execute("CLIENT SETNAME", ...)` raises `ValueError` |
 | [All nodes exited together when their S3 key expired](expired-key-stops-every-node.md) | fixed | a service that takes its key from another file than `/etc/varve/environment` must name it in `VARVE_ENVIRONMENT_FILE`, or restart the node itself |
-| [An export that was cut between two rows looked whole](export-cut-between-rows.md) | fixed, but for one that is cut before its first row, which no reader can tell | to import the start of an export, as from `head`, takes `--partial` |
+| [An export that was cut between two rows looked whole](export-cut-between-rows.md) | fixed, but for an empty file behind `>`, which no reader can tell | to import the start of an export, as from `head`, takes `--partial`. So does a pipe that rightly holds no rows. |
 | [`export` and `scan` failed on a non-blocking pipe](export-to-nonblocking-pipe.md) | fixed | none |
+| [An export undid an operator's `UNPIN`](export-undoes-unpin.md) | fixed | a tool whose clock stopped for longer than its pin lived takes the lapse for an `UNPIN`, and goes on without a pin |
 | [One failed delete failed a backup that had counted, and every later one](failed-delete-fails-a-backup.md) | fixed, but for an old manifest that cannot be deleted | none |
 | [A failed sync, a crash and a power cut left a gap in the log](failed-sync-then-crash.md) | fixed | with no journal, two `fchmod`s for each record, and a copy of one that a reader finds unsynced, which needs room |
 | [MinIO's "not found" cut the log short, and let two nodes lead](false-miss-loses-writes.md) | fixed, for epochs that this release begins | on S3 servers other than Amazon's, one more request in a row for each commit and four or five for each election. While an object that they need is out of sight, writes and failovers wait. |
 | [One false "not found" stopped nodes, or was reported as a rollback or as damage](false-miss-stops-nodes.md) | fixed | on S3 servers other than Amazon's, a store that truly lost an object gives `UNAVAILABLE` and a warning, not `CORRUPT` and an exit |
 | [A fast monotonic clock got all earlier dates refused](fast-monotonic-clock-erases-dates.md) | fixed | clocks that are all slewed back by under 5% no longer put earlier dates in doubt |
+| [A forked child could hang in its first TLS connection](fork-inside-openssl.md) | fixed | threads load their authorities one at a time, and a fork waits for that |
 | [A freeze that made fast clocks right let a write pass its deadline](freeze-that-sets-clocks-right.md) | fixed | when a store's slow clock is set right, writes with nearer deadlines than that step get `OVERLOADED` for a minute |
 | [A thawed leader committed a write whose call had ended](frozen-leader-outlives-deadline.md) | fixed for a loss that the store's clock shows, and deadlines of up to a minute | unless the leader's clock counts freezes, a write with `NOTAFTER` waits for one more request to the store, and so do the writes behind it. Clients report an unknown |
 | [With deputies, a thawed leader showed a write absent after its deadline](frozen-panel-outlives-a-deadline.md) | fixed | while a write with `NOTAFTER` is on its way to the store, fresh reads wait for the store despite deputies, unless the leader's clock counts freezes. In a stall they then end at once, not at the deadline. |
@@ -70,9 +79,14 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [On a MinIO with no inodes left, failovers stop sooner than in 0.3.0](full-inodes-end-failovers-sooner.md) | fixed | on MinIO a leader has 184 crumbs for its log, not 244 |
 | [Writes got FULL for 8 s after the store had room again](full-long-after-room-is-back.md) | fixed | none |
 | [A power cut of a full MinIO could keep deletes and lose their root](full-minio-loses-its-root.md) | fixed, for roots that this release writes | none beyond that of anchors |
+| [A follower filled the gaps between pushes one at a time](gaps-filled-one-by-one.md) | fixed | none |
+| [Going back to 0.3.0 does not roll once peers must prove the password](going-back-strands-nodes.md) | fixed. It came with the fix of [a worse bug](store-reader-joins-as-peer.md). | a second handshake for each link that such a node dials, and a refusal in the other node's log |
 | [The guesses about late writes refused good ones](good-writes-taken-for-abandoned.md) | fixed, except for a close after 0.5 s without a reply, or behind a `DIGEST` | a stock client that times out within 0.5 s, on a node that meets no fault, had its waiting writes applied, until [a later fix](quick-timeout-write-lands-on-newer.md) |
 | [With a drive of MinIO down, a killed leader can leave no leader](half-written-record-on-degraded-minio.md) | fixed, in epochs with latches | a failed read at the end of the log is followed by a search for later epochs |
 | [With a drive of MinIO down, a half-written root left no leader](half-written-root.md) | fixed for roots. A half-written claim or start should do the same, and has not been tried. | on MinIO, a failed look for a root is followed by three more requests |
+| [A signal handler that used the Python client could hang it](handler-deadlocks-the-client.md) | fixed | threads that leave a node at once can skip the next in turn |
+| [A signal handler's `VarveError` passed for a write's verdict](handlers-error-taken-for-a-verdict.md) | fixed while a copy is on its way. One in the moment after a reply has been read can still be mistaken for a refusal. | the caller gets `UnknownOutcomeError` in its place. One that comes while the client outwaits a deadline is dropped. |
+| [A signal handler's `TimeoutError` gave wrong answers, or was swallowed](handlers-timeout-taken-for-the-sockets.md) | fixed for the wrong answers. Rarely, the exception is still swallowed. | none |
 | [With deputies, `status` said healthy while the store was down](healthy-while-no-write-commits.md) | fixed | none |
 | [On a MinIO 0.95 s away, a write to an idle cluster got UNKNOWN](heartbeats-bunch-on-a-slow-store.md) | fixed before its release | none |
 | [A write that was held after a pause could take over 4 s](held-write-outlasts-four-seconds.md) | fixed | such a write has up to 0.75 s less to get its verdict |
@@ -80,9 +94,13 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [With MinIO's drives away in turn, `restore` gave an older backup as the latest](hidden-root-restores-an-older-backup.md) | fixed | one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it |
 | [`init`, `restore` and `backup` replaced a store that absent drives hid](hidden-store-taken-for-empty.md) | fixed, but open where a proxy or virtual addressing hides both MinIO's quorums and its drives | no store is made in MinIO while one of its drives is away |
 | [A value of 2 GB was refused only once it had arrived](huge-value-refused-late.md) | fixed | none |
+| [A node whose store's directory hung did not exit](hung-store-keeps-a-node-from-exiting.md) | fixed, once the node has opened the directory | none |
 | [A node on an image of a live member's disk allowed stale reads](image-of-a-live-disk.md) | fixed | with deputies, if the machines of the whole panel reboot with no clean stop, the next leader waits 32 s |
+| [A node on an image of a live 0.3.0 member's disk took the lead](image-of-an-old-members-disk.md) | fixed | with deputies, if all of a 0.3.0 panel was killed and is then upgraded, nobody leads until `takeover --panel-is-dead` |
+| [`import` overwrote or dropped rows, and exited with 0](import-judges-rows-by-one-cell.md) | fixed for these files. [A line that is written just like the data](import-stores-words-as-keys.md) still passes. | some sound files now need `keep`, such as one whose first column can hold `Total`. In a pipe, a row after a blank line waits for the next line. |
 | [`import` stores another header, or free text, among keys that are words](import-stores-words-as-keys.md) | fixed where the line differs from the keys. Elsewhere no reader can tell. | none |
 | [A row of a failed import landed on a newer value](import-writes-after-it-has-exited.md) | fixed | a failed import exits up to about 9 s later, and more on a narrow link |
+| [The installed manual had dead links](installed-manual-has-dead-links.md) | fixed | about 3 MB more in `share/doc/varve` |
 | [A write whose Python call was interrupted could land after the call](interrupted-write-lands-later.md) | fixed | Ctrl-C during a write takes until its deadline and 3 s more, which is 9 s by default. A second one ends the wait. |
 | [A library that reconnects inside `MULTI` applies the rest as single writes](ioredis-loses-multi.md) | fixed under the name `require-multi`. No server can fix it without one. | none |
 | [`import` found the key column in any case only in ASCII](key-column-case-beyond-ascii.md) | fixed | none |
@@ -94,12 +112,15 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A held copy of a `repin` or a `config_set` undid a later one](late-repin-shortens-a-pin.md) | fixed | after a copy with no verdict, these calls take up to 3 s more than `timeout`. Like writes, they can be refused for a minute after a freeze of the leader's machine. |
 | [A backup's late root made the next backup store CORRUPT](late-root-spoils-the-next-backup-store.md) | fixed | none. Release 0.3.0 still refuses a store whose highest root is a stray, until later backups have passed that number |
 | [A reset of a deputy's link ends fresh reads in a stall](link-reset-ends-reads-in-stall.md) | fixed | none |
+| [A backup in little room could push out a sound one before it met damage](little-room-drops-sound-backup.md) | fixed | a backup that runs out of room, and would push one out, first reads the whole store |
 | [A running client is locked out once all its nodes advertise other names](login-locks-client-out.md) | fixed for the Python client. It came with the fix of [a worse bug](status-page-gives-password-away.md). | none |
 | [A leader that was frozen with its clock acknowledged writes after the store had lost its successor's claim](lost-claim-frozen-leader.md) | fixed | each look is two requests, side by side |
+| [A lower `--keep` did not help a full backup store](lower-keep-makes-no-room.md) | fixed | a backup store holds a step of compaction's room as filler, as a cluster's store does. That is about a tenth of a store of 100 MB, as much again for one of under 1 MB, and a few hundred MB for a large one. |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [A record was acknowledged though MinIO's disk had failed its sync](minio-failed-sync-acknowledged.md) | fixed | on S3 servers other than Amazon's, a second write after each root, beside the reading of the id |
+| [MinIO destroys what it wrote without one drive, if another is replaced before it has healed](minio-purges-unhealed-objects.md) | fixed once a leader has run with all drives back. Open before that, where no fix can exist. | on a MinIO with several drives, the leader asks for their state each second. After each outage and each election it lists the store twice, and looks at every object. |
 | [The S3 client did not match Amazon's ways](mismatches-with-amazon.md) | fixed, on mocks. None of it has been run against Amazon. | on Amazon, a collection takes 1 s more for each 1,000 objects |
-| [A store was made on a bare mount point that the system knew of](mount-points-that-were-overlooked.md) | fixed, for mount units in `/etc/systemd/system` and for a link that both `/etc/fstab` and the command use | a unit for a volume that is gone must be removed before a store is made there |
+| [A store was made on a bare mount point that the system knew of](mount-points-that-were-overlooked.md) | fixed, but for a link that lies on a third volume, and maps of autofs that are not files | a unit for a volume that is gone must be removed before a store is made there |
 | [A deputy that was enlisted again began its 30 s anew](new-link-renews-a-panel.md) | fixed | none |
 | [A new store was made under a known mount point with nothing mounted](new-store-under-noted-mount-point.md) | fixed | none |
 | [Backups cannot be read on a disk that an error has made read-only](no-restore-from-failed-disk.md) | fixed | none |
@@ -110,7 +131,9 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An overloaded store costs scans that need only memory](overload-refuses-scans-of-memory.md) | fixed | none |
 | [The loser of two backups left all that it wrote](overtaken-backup-fills-store.md) | fixed | each sweep of a backup lists every table and blob |
 | [A candidate whose claim was replaced deposed the rival that had won](overwritten-claim-deposes-winner.md) | fixed | if neither has won, the next claim waits 18 requests longer on MinIO |
-| [Behind a balancer, a client waited for minutes on a hung node](ping-answered-by-another-node.md) | fixed for reads | a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node. Behind a balancer, a slow read may run on two nodes. |
+| [A start that was passed over could be taken for a rollback](passed-over-start-taken-for-a-rollback.md) | fixed | a few more gets before a true rollback is reported |
+| [A pause ended the dispute over a leader's wrong clock](pause-ends-a-dispute.md) | fixed before its release | on a slow store, a dispute lasts for four records |
+| [Behind a balancer, a client waited for minutes on a hung node](ping-answered-by-another-node.md) | fixed | a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node. Behind a balancer, a slow read may run on two nodes. |
 | [`import` dropped rows and quotes from printed tables](printed-tables-misread.md) | fixed | cells in such a table are no longer unquoted |
 | [`import` misread some printed tables](printed-tables-still-misread.md) | fixed | none |
 | [A create in one erasure set was taken to have synced another](probe-syncs-another-erasure-set.md) | fixed, but open where a proxy or virtual addressing hides both MinIO's quorums and its drives | a MinIO pool whose sets lie on different servers is refused, which includes any of over 16 servers. With several drives, the key needs `admin:StorageInfo` |
@@ -135,16 +158,23 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node kept its certificate after a renewal](renewed-certificate-ignored.md) | fixed | three `stat` calls a second, on a node that has a certificate |
 | [`require-watch` gave nil for a transaction that had committed](require-watch-applies-twice.md) | fixed | a program must handle an error where its retry on nil used to do |
 | [A follower's protocol could wait out a stall of the serving thread](ride-watchdog-off-after-a-pause.md) | fixed | one more lock in a turn that skips its poll |
+| [After `takeover` as root, no node could lead](root-leaves-files-that-nodes-cannot-read.md) | fixed | for root on another user's store, one `fchown` for each file and folder |
 | [Connections to S3 could take the descriptors of clients and peers](s3-connections-pass-their-share.md) | fixed | under a hard limit of about 14,000 open files, fewer requests go to the store at once |
+| [A backup that was saved said that another had finished first](saved-backup-reports-conflict.md) | fixed | none |
+| [Under `require-watch`, a second `WATCH` hid the loss of the first](second-watch-hides-a-lost-one.md) | fixed for a program that says how many it sends | none |
 | [A large write outlived its client's timeout in a pause of under 1 s](short-pause-hides-a-timeout.md) | fixed | after a pause of 0.5 s, the writes of a connection with 16 KiB unread wait 0.25 to 1 s |
+| [Pauses of the leader still used up pins and the retention](short-pauses-use-up-pins.md) | fixed | history is kept for up to a second longer after each standstill |
 | [A full store with a short reserve lost its leader](short-reserve-loses-its-leader.md) | fixed | such a store takes fewer deletes at a time, and has more checkpoints |
 | [A leader went on acknowledging after the store lost its last records](short-rollback-goes-unseen.md) | fixed if the newest records go, and open if a later one is spared | one more look for each record, beside the look at the gate |
 | [SIGHUP killed a node that was starting](sighup-kills-a-starting-node.md) | fixed, but for the time that the system's loader takes | none |
 | [One slow listing got all of a downtime's dates refused](slow-listing-erases-downtime.md) | fixed, unless no listing succeeds for a minute | new dates, and ages, wait for the listing |
 | [Slow lookups of names kept followers from their leader](slow-lookups-keep-followers-out.md) | fixed | while lookups take over 20 ms, a dial may go to a host's previous address once more |
+| [A snapshot's pin was lost, or outlived its use](snapshot-pins-across-forks.md) | fixed | a parent that has closed a snapshot keeps a thread, and sends `PINS` once a minute, while its children use the pin |
 | [Refused writes end fresh reads in a stall, despite deputies](stall-under-writes-stops-reads.md) | fixed | none |
 | [A node that starts while a link inside MinIO is cut stays down](start-during-cut-link-exits-2.md) | fixed | a store that has really become unsafe is condemned about 10 s later |
+| [A state that took many records made every batch late](state-makes-every-batch-late.md) | fixed | a batch's first record is larger by the size of the state that it carries |
 | [The password went to whatever listened at a stopped node's address](status-page-gives-password-away.md) | fixed | two round trips for each new connection with a password, and the new clients cannot log in to a node of 0.3.0 |
+| [`status` and `/readyz` passed a follower that had lost the store](status-passes-a-node-without-its-store.md) | fixed | such a follower leaves its balancer, even if its caches hold all that its clients read |
 | [Pipelines of a steady depth time out in a mild overload](steady-pipelines-time-out.md) | fixed | under a flood of lookups for writes, the newest get goes first after 2.5 s and not 0.75 s |
 | [Whoever could read the store could join as a peer, with no password](store-reader-joins-as-peer.md) | fixed. In an upgraded cluster, that is an hour after the last node of 0.3.0 has left. | nodes with different passwords no longer link. Peers have a version 7, and `cluster` an optional field. Until the change, each node of an upgraded cluster looks at the store every 2 s, and at the change |
 | [After a change of leader, a date showed a write that took effect seconds later](successor-dates-a-late-write-early.md) | fixed, unless the leader dies before it can log a late confirmation | a byte in each batch, and about 12 more for each batch that took over 0.5 s |
@@ -154,7 +184,10 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A test of refusals read its replies too early](test-reads-before-its-input-is-taken.md) | not a bug of the product, and the test is mended | none |
 | [Cluster tests began before the leader's first record](tests-begin-before-the-first-record.md) | not a bug of the product, and the tests are mended | none |
 | [A token expired before its write had landed](token-expires-in-a-stall.md) | fixed | tokens are kept longer by the length of each stall |
-| [Two backups at once could destroy their store on MinIO](two-backups-replace-a-root.md) | fixed | about 20 more small requests for each root of a backup, with three readings of its manifest, and one more root after a race |
+| [A large read ran out of time when its tables were collected under it](tripped-read-runs-out-of-time.md) | fixed for reads of keys | none |
+| [Two backups at once could destroy their store on MinIO](two-backups-replace-a-root.md) | fixed, but one of the two can replace the other while drives are away | about 20 more small requests for each root of a backup, with three readings of its manifest, and one more root after a race. While a drive is away, a backup store keeps its garbage. |
+| [Two faults of clocks in one second gave a wrong date or age](two-clock-faults-in-a-second.md) | fixed before its release, but for what no server can tell | after a long freeze of the leader, short ages wait about 1 s |
+| [A slow `init` or first backup could replace the id of a store in use](two-inits-replace-an-id.md) | fixed | on S3 servers other than Amazon's, four more requests to make a store. A command that is killed between its bid and its id, a few requests, leaves a bid that an operator must remove. |
 | [Two power cuts of MinIO in one election left a gap in the log](two-power-cuts-in-an-election.md) | fixed | a candidate sends two gets of one byte for each unconfirmed record, where it sent one look. No step is added. |
 | [After a failed delete, a lost root made `restore` give an older backup](undeleted-manifest-restores-old-backup.md) | fixed before its release | backups fail while an older manifest cannot be deleted |
 | [An unfinished first backup by the next release shuts this one out](unfinished-next-backup-locks-store.md) | fixed | after a later release's `restore`, its new format needs an `UPGRADE` |
@@ -165,15 +198,20 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`UPGRADE` forgets an old node when the lead moves](upgrade-forgets-old-node.md) | fixed | for 10 s, a new leader also refuses for an old node that left up to 10 minutes ago |
 | [An upgrade ended the old log before records that MinIO's absent drives hid](upgrade-misses-hidden-records.md) | fixed for drives that MinIO reports away | while a drive is away, no log of 0.2.0 or earlier is upgraded, and no node of this release succeeds a leader of 0.3.0 |
 | [The upgrade broke a live pin in a store that 0.2.0 had made](upgrade-refuses-pinned-past.md) | fixed | none |
+| [An upgrade lost the last writes, if MinIO hid them and reported no drive away](upgrade-trusts-a-late-report.md) | fixed for read errors and for an outage that has just begun. Open if MinIO gives no sign, where no fix can exist. | on a MinIO with several drives, 2.3 s more to close a log of 0.2.0 or earlier, or to succeed a leader of 0.3.0 that did not hand over. Both wait while a drive keeps failing. |
 | [One kind of step that did not fit kept all others from freeing a full store](urgent-merges-keep-store-full.md) | fixed | a full store can have more than 16 runs |
 | [A drive of MinIO that was away for a moment stopped a node's service for good](vanished-drive-stops-service.md) | fixed | one more get for each trial |
+| [On MinIO, `verify` ignored anchors and latches, and could drop what it had found](verify-ignores-anchors-and-latches.md) | fixed | a listing and about 20 gets for each `verify` |
 | [`verify` passed a log whose last records were lost or hidden](verify-passes-a-marked-end.md) | fixed | one more get |
 | [`verify` passes a restored store that has lost `origin`](verify-passes-lost-origin.md) | fixed | none |
 | [`verify` said that a stopped store was changing](verify-takes-anchor-for-change.md) | fixed | none |
+| [`verify` failed on a sound store that had a folder named `backup`](verify-trips-on-backup-folder.md) | fixed | none |
+| [A serving thread let go of a View with no ordering against the scans thread](view-reused-without-ordering.md) | fixed | up to four atomic operations in each turn of a serving thread |
 | [An overlay that ignores syncs was accepted](volatile-overlay-accepted.md) | fixed | none |
 | [A write took effect after its deadline, and after the read that had settled it](write-lands-after-its-deadline.md) | fixed | while a write with `NOTAFTER` is past its deadline and not yet in the store, all fresh reads wait, and then get `LAGGING`, with deputies too |
 | [A write that waited through a pause at a port that had just opened was applied](write-waits-at-an-opening-port.md) | fixed | none |
 | [A successor with a wrong clock spoiled the dates before it](wrong-successor-blurs-earlier-dates.md) | fixed | none |
+| [A new or restored cluster with few inodes lost its leader for good](young-cluster-out-of-inodes.md) | fixed | a cluster's first leader writes 64 small objects, and `restore` writes and deletes 400 |
 | [An earlier build waits, and does not exit, on a store whose only mark is in the log](old-build-waits-on-a-marked-log.md) | not a bug of this release, and now documented | none |
 | [TSan now and then reported a race inside OpenSSL](race-report-in-openssl.md) | not a bug of the product, and the report is avoided | a node decodes all of its authorities as it starts |
 | [A deposed leader answered an old question with its successor's proof](old-question-new-proof.md) | fixed, and never released | one comparison for each question |
@@ -182,7 +220,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The tools try only one address of a host name](tools-try-one-address-of-a-name.md) | not a bug, and now documented | none |
 | [A write that a stock client gave up on committed minutes later](abandoned-write-commits-later.md) | fixed for writes with `NOTAFTER`; no server can fix the rest | a cut of 6 s ends a client's connection, even an idle one; each connection costs a system call a second, and an idle one a probe too; the first writes after a missed probe, or a backlog after a pause of 1 s, wait 0.25 to 1 s |
 | [An age was refused just after a change of leader](ages-wait-for-evidence.md) | fixed before its release | a new leader lists about a second of the log, where it listed one record; an age that the clocks leave in doubt gets `ERR` after 2.5 s |
-| [Two faults of clocks in one second gave a wrong date or age](two-clock-faults-in-a-second.md) | fixed before its release, but for what no server can tell | after a long freeze of the leader, short ages wait about 1 s |
 | [An age was too young by a step of the clock](age-counts-an-unlogged-step.md) | fixed before its release | none |
 | [A busy connection's close was taken for a half-close](busy-connection-gives-up-unseen.md) | fixed, for a client that waits 0.5 s or more | a client that closes its half after a stall of 0.5 s, or in a pause of 1 s, gets `LAGGING` for the writes that have not started |
 | [Commits stalled while the reserve took its inodes](commits-wait-for-inodes.md) | fixed before its release | the reserve takes its inodes 64 records sooner |
