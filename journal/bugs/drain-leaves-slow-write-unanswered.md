@@ -13,5 +13,6 @@ The main thread also ended the drain by its own timer, whether or not a starved 
 
 **What failed.** A drain of 8 s gave the last write all of its 4, but broke the promise to exit within 5. Refusing writes after 2.5 s only narrowed the window, and
 made the node refuse writes that it owed: under TSan, `test_a_drain_answers_every_write_that_it_applies` failed.
+A limit on the writes that began in the drain missed a large one from before it, whose time is longer than a drain's. A model-made test of the fix found that.
 
-**Test.** `test_a_drain_lets_no_slow_write_commit_unanswered`.
+**Tests.** `test_a_drain_lets_no_slow_write_commit_unanswered` and `test_a_drain_lets_no_earlier_large_write_commit_unanswered`.

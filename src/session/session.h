@@ -88,7 +88,7 @@ class Session {
   // As in WritePipeline.
   void YieldToNewerWrites() { writes_.YieldToNewerWrites(); }
   void OnClientWaits() { writes_.OnClientWaits(); }
-  void AnswerBy(Instant limit) { writes_.AnswerBy(limit); }
+  void StopWaiting() { writes_.StopWaiting(); }
   void CountWait(Duration waited) { writes_.CountWait(waited); }
   bool may_be_abandoned() const { return writes_.may_be_abandoned(); }
   bool abandoned() const { return writes_.abandoned(); }

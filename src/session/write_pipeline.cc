@@ -73,13 +73,18 @@ Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_u
   if (const Status valid = Validate(command); !valid.ok()) {
     return Future<Result<Receipt>>::Ready(valid.error());
   }
-  return Start(tasks_, Write(std::move(command), std::min(awaited_until, answer_by_), prepared_at));
+  return Start(tasks_, Write(std::move(command), awaited_until, prepared_at));
 }
 
 void WritePipeline::YieldToNewerWrites() {
   yields_after_ = gateway_.TakeView()->applied_ts();
   let_go_before_yielding_ = taken_;
   for (Turn& turn : turns_) turn.given_up = true;
+}
+
+void WritePipeline::StopWaiting() {
+  Abandon();
+  for (const Promise<Result<Receipt>>& answer : answers_) answer.Set(NoVerdictInTime());
 }
 
 Task<> WritePipeline::Drain() {
@@ -147,6 +152,9 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
     Release();
     co_return *std::move(known);
   }
+  const absl::Cleanup forget = [this, place = answers_.insert(answers_.end(), submission.answer)] {
+    answers_.erase(place);
+  };
   turn.submission = std::move(submission);
   Release();
   Result<Receipt> verdict = co_await answer;

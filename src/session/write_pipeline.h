@@ -50,8 +50,8 @@ class WritePipeline {
   // written since now, as the client may have done after a timeout.
   void YieldToNewerWrites();
   void OnClientWaits() { yields_after_.reset(); }
-  // Commands that are submitted from now on get UNKNOWN then, if they have no verdict.
-  void AnswerBy(Instant limit) { answer_by_ = std::min(answer_by_, limit); }
+  // Abandons the commands, and gives UNKNOWN to those that are on their way.
+  void StopWaiting();
   // A write that is submitted at once has already spent this much of its time.
   void CountWait(Duration waited) { waited_ = {waited, Now()}; }
   bool may_be_abandoned() const { return client_wait_->closed_at.load() != Instant::max(); }
@@ -115,7 +115,7 @@ class WritePipeline {
   std::optional<Instant> arrived_;
   std::pair<Duration, Instant> waited_{0s, kLongAgo};  // And until when.
   Instant last_deadline_ = kLongAgo;
-  Instant answer_by_ = Instant::max();
+  std::list<Promise<Result<Receipt>>> answers_;
   PipelineDepth unanswered_;
   Signal drained_;
   TaskScope tasks_;

@@ -70,8 +70,7 @@ void Connection::HeedGuard() {
   if (end != Instant::max() && Now() >= end) client.session.Abandon();
 }
 
-void Connection::Drain(Instant answer_by) {
-  interpreter_.client().session.AnswerBy(answer_by);
+void Connection::Drain() {
   draining_ = true;
   NoteIfSocketDrained();
   Pump();
@@ -126,7 +125,7 @@ bool Connection::WatchSilence() {
   OutliveCuts();
   spared_until_ = Now() + kSparedTime;
   interpreter_.client().session.Abandon();
-  Drain(*spared_until_);
+  Drain();
   return true;
 }
 

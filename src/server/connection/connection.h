@@ -23,10 +23,12 @@ class Connection final : private Stream::Handler {
   // After a pause, or a wait to be accepted. If it was long, no request that may have been sent
   // during it changes the cluster (W6).
   void OnPause(Duration length, bool is_long);
-  // Answers what the client has already sent, and closes. No write waits past `answer_by`.
-  void Drain(Instant answer_by);
+  // Answers what the client has already sent, and closes.
+  void Drain();
   // Near the end of a drain: starts no more writes, and waits for no transaction.
   void EndDrain();
+  // At its end: answers the writes that have no verdict.
+  void StopWaiting() { interpreter_.client().session.StopWaiting(); }
 
   const Client& client() const { return interpreter_.client(); }
   size_t held_bytes() const { return share_.bytes(); }

@@ -46,9 +46,8 @@ void Worker::Adopt(Descriptor socket, Instant since) {
 void Worker::Drain(Instant deadline, Promise<Done> done) {
   if (connections_.empty()) done.Set({});
   drained_ = std::move(done);
-  const Instant answer_by = deadline - kTimeForLastReplies;
-  for (const auto& [connection, owner] : connections_) connection->Drain(answer_by);
-  tasks_.Spawn(EndDrain(answer_by));
+  for (const auto& [connection, owner] : connections_) connection->Drain();
+  tasks_.Spawn(EndDrain(deadline - kTimeForLastReplies));
 }
 
 // The last wait counts from this thread's waking, so that a busy one still sends its replies.
@@ -56,6 +55,7 @@ Task<> Worker::EndDrain(Instant answer_by) {
   co_await SleepUntil(answer_by - kTimeForLastWrites);
   for (const auto& [connection, owner] : connections_) connection->EndDrain();
   co_await SleepUntil(answer_by);
+  for (const auto& [connection, owner] : connections_) connection->StopWaiting();
   co_await Sleep(kTimeForLastReplies);
   if (drained_) drained_->Set({});
 }

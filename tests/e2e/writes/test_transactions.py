@@ -216,6 +216,22 @@ def test_a_drain_lets_no_slow_write_commit_unanswered(start_cluster, connect):
         assert (reply == 1) == (leader.call("GET", "count") is not None)
 
 
+def test_a_drain_lets_no_earlier_large_write_commit_unanswered(start_cluster, connect):
+    cluster = start_cluster(1, lease="30s")
+    leader, node = cluster.nodes[0], cluster.add_node(never_lead=True)
+    db, reply = connect(node), None
+    assert db("SET", "small", 1) == "OK"
+    leader.process.send_signal(signal.SIGSTOP)
+    db.send(frames([("SET", "large", bytes(12 << 20))]))
+    time.sleep(0.5)
+    node.stop()
+    leader.process.send_signal(signal.SIGCONT)
+    with contextlib.suppress(ConnectionError):
+        reply = db.read()
+    wait_until(lambda: leader.call("SET", "later", "than any write of that node"))
+    assert getattr(reply, "word", None) == "UNKNOWN" or leader.call("EXISTS", "large") == 0
+
+
 @pytest.mark.parametrize("database", [[1], ["one"], ["01"], [""], [1 << 64], [1, 2], []], ids=str)
 def test_nothing_meant_for_another_database_reaches_this_one(db, key, database):
     commands = ("SET", key, 1), ("GET", key), ("SCAN", 0), ("DIGEST", "LATEST")
