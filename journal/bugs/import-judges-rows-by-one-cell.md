@@ -13,7 +13,7 @@ Cost: some sound files now need `keep`, such as one whose first column can hold 
 | `Sorted by,id` was taken for the header | A title was suspected only if it held a number | The key column's name in another cell, at the start of a block |
 | `Total,18,3` replaced row 3 | Only the key's cell was compared | A label of totals in the first cell |
 | `--decoration skip` dropped `-- none --,3,7` | Any first cell could start a comment | Such a cell in a whole row with a key |
-| Two ditto marks in a file with tabs swallowed the rows between them | They were read as quotes | A quoted cell whose every line has a row's tabs |
+| Two ditto marks in a file with tabs swallowed the rows between them | They were read as quotes | A record in which two lines have a row's tabs or bars. To ask that of every line missed a page's number between them. |
 
 No option skips a row for these signs, since they are weaker than the others. The third at first stopped at `2,id,Jakarta,port` too, so a row with a number is exempt.
 

@@ -134,7 +134,8 @@ bool LooksLikeTotals(Cells cells, size_t key_index) {
 bool HintsAtTotals(Cells cells, size_t key_index, const KeyStyles& keys) {
   if (key_index >= cells.size() || cells[key_index].empty()) return false;
   const std::string& key = cells[key_index];
-  return IsTotalsLabel(*std::ranges::find_if_not(cells, std::ranges::empty)) ||
+  const size_t first = std::ranges::find_if_not(cells, std::ranges::empty) - cells.begin();
+  return LooksLikeTotals(cells, first) || LooksLikeStyledTotals(cells, first) ||
          (keys.IsFirstWord(key) && absl::StrContains(absl::AsciiStrToLower(key), "total"));
 }
 

@@ -117,17 +117,19 @@ Status CsvParser::ParseRow(std::string_view text, uint64_t line, FileRows& rows)
   if (!printed_ && keys_.empty() && !splitter_->open() && decoration_.choice == Choice::kSkip) {
     ASSIGN_OR_RETURN(printed_, PrintedTable::Of(header_, text));
   }
-  lines_fit_header_ =
-      header_.delimiter == '\t' && (lines_fit_header_ || !splitter_->open()) &&
-      (text.empty() || std::ranges::count(text, '\t') + 1 >= std::ssize(header_.names));
+  if (!splitter_->open()) row_like_lines_ = 0;
+  if ((header_.delimiter == '\t' || header_.delimiter == '|') &&
+      std::ranges::count(text, header_.delimiter) + 1 >= std::ssize(header_.names)) {
+    ++row_like_lines_;
+  }
   ASSIGN_OR_RETURN(const bool whole, splitter_->Feed(text, line));
   if (!whole) return kOk;
-  // Many programs write tabs with no quoting, so that a ditto mark or an inch stands alone.
-  if (lines_fit_header_ && line > splitter_->first_line() && header_.names.size() > 1) {
+  // Many programs write tabs or bars with no quoting, so that a ditto mark stands alone.
+  if (row_like_lines_ > 1 && header_.names.size() > 1) {
     return BadLine(
         splitter_->first_line(),
-        "a quote here closes on line {}, but each of these lines has the tabs of a whole "
-        "row. Save the file with commas, so that its quotes are clear",
+        "a quote here closes on line {}, and would join lines that look like whole rows. "
+        "Save the file with commas, so that its quotes are clear",
         line);
   }
   return TakeRecord(splitter_->cells(), splitter_->first_line(), /*barred=*/false, rows);

@@ -78,7 +78,7 @@ class CsvParser final : public RowParser {
   CsvHeader header_;
   std::vector<std::string> labels_;  // Each column's name as `"name":`, or empty if it has none.
   std::optional<PrintedTable> printed_;
-  bool lines_fit_header_ = false;  // Each line of this record has the tabs of a whole row.
+  size_t row_like_lines_ = 0;  // Those of this record that have the delimiters of a whole row.
   bool in_code_block_ = false;
   bool keys_have_blanks_ = false;  // Then words alone in a row are no sign of a remark.
   uint64_t remark_line_ =

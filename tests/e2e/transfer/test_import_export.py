@@ -489,7 +489,7 @@ def test_a_bad_file_gets_its_line_and_cause(tool, prefix, options, data, message
     assert re.search(message, done.stderr.decode()), done.stderr
 
 
-@pytest.mark.parametrize("note", ['"# of pallets unknown"', "-- none --", "Total"])
+@pytest.mark.parametrize("note", ['"# of pallets unknown"', "-- none --", "Total", "**Total**"])
 def test_no_row_is_skipped_for_a_cell_beside_its_key(tool, prefix, note):
     options = ("--key=id", "--decoration=skip", "--totals=skip", "--prefix", prefix)
     done = tool("import", *options, data=f"note,id\nok,1\n{note},2\n", check=False)
@@ -502,8 +502,9 @@ def test_a_row_after_a_blank_line_is_imported_whatever_follows(tool, prefix, end
     assert list(stored(tool, prefix)) == ["1", "2"]
 
 
-def test_ditto_marks_between_tabs_swallow_no_rows(tool, prefix):
-    data = 'id\tnote\n1\t"a\nb"\n2\t"\n3\tc\n4\t"\n'
+@pytest.mark.parametrize("delimiter", "\t|")
+def test_ditto_marks_between_tabs_swallow_no_rows(tool, prefix, delimiter):
+    data = 'id,note\n1,"a\nb"\n2,"\n3,c\nPage 2\n4,"\n'.replace(",", delimiter)
     done = tool("import", "--key=id", "--prefix", prefix, data=data, check=False)
     assert (done.returncode, b"line 4: a quote" in done.stderr) == (2, True)
     assert list(stored(tool, prefix)) == ["1"]
