@@ -13,3 +13,4 @@ Cost: a parent that has closed a snapshot keeps a thread, and sends `PINS` once 
 | A pin of a day stayed after the last child had ended | The parent watched for only a minute. | It watches while the pin lives. | `test_a_pin_goes_with_a_child_that_outlasts_its_lingering` |
 | A child undid an operator's `UNPIN` | It could not tell that from a lapse. | The process that can tell sets a byte of shared memory. | `test_a_child_does_not_undo_an_operators_unpin` |
 | An `UNPIN` of a long pin was undone, if renewals had failed for 30 s | Any pin could then count as lapsed. | A pin's owner goes by its whole life. | `test_an_unpin_of_a_long_pin_is_final_after_failed_renewals` |
+| After that fix, a long pin that lapsed was not replaced | A child's close had shortened it. | A second shared byte says so. | `test_a_pin_that_a_child_has_shortened_is_replaced_if_it_lapses` |

@@ -225,3 +225,16 @@ def test_a_fork_waits_for_a_thread_that_is_inside_openssl(node, monkeypatch):
     assert entered.wait(PATIENCE)
     with child(check):
         pass
+
+
+def test_a_pin_that_a_child_has_shortened_is_replaced_if_it_lapses(db, key, monkeypatch):
+    with db.snapshot(db.put(key, ""), pin_seconds=3600) as snapshot:
+        with child(lambda: (snapshot.get(key), snapshot.close())):
+            pass
+        [renewal], wall = snapshot._renewals, time.time
+        renew = renewal._renew
+        monkeypatch.setattr(renewal, "_renew", lambda: None)  # Its process is paused,
+        db.unpin(renewal.pin.id)  # until the pin lapses.
+        monkeypatch.setattr(time, "time", lambda: wall() + 65)
+        renew()
+        assert pin_of(db, snapshot)

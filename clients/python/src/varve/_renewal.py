@@ -47,8 +47,11 @@ class Renewal:
         self._sharers: Sharers = lender._sharers if lender else Sharers()
         # A byte that forks share. It is set once any process has seen an operator's UNPIN.
         self._removed: mmap.mmap = lender._removed if lender else mmap.mmap(-1, 1)
+        # Another, for a close that has cut the pin's life short.
+        self._shortened: mmap.mmap = lender._shortened if lender else mmap.mmap(-1, 1)
         self._linger_seconds = min(pin.seconds_left, _LINGER_SECONDS)
         self._surely_alive = Attempts(0 if lender else pin.seconds_left / 2)
+        self._surely_lingering = Attempts(self._linger_seconds / 2)
         self._process = os.getpid()
         # Cheaper than `inherited`, but blind to a fork that Python was not told of.
         self.forked = False
@@ -72,6 +75,7 @@ class Renewal:
         if self._sharers.all_left(0):
             _remove(self._session, self.pin)
         else:
+            self._shortened[0] = 1
             with contextlib.suppress(VarveError, ValueError):
                 self._session.repin(self.pin.id, self._linger_seconds)
             _start(self._unpin_after_the_others)
@@ -110,19 +114,18 @@ class Renewal:
         if self._removed[0]:
             _remove(self._session, self.pin)  # It may have been taken before that was known.
             raise NoPinError("an operator has removed it")
-        # A lender that closes its snapshot shortens the pin.
-        least_life = self._linger_seconds if self._borrowed else self.pin.seconds_left
-        since_asking = Attempts(least_life / 2)
+        since_asking = Attempts(self.pin.seconds_left / 2), Attempts(self._linger_seconds / 2)
         try:
             self._session.repin(self.pin.id, self.pin.seconds_left)
         except NoPinError:
             if self._stopped.is_set():
                 raise
-            if not self._surely_alive.over():
+            cut_short = self._shortened[0] and self._surely_lingering.over()
+            if not cut_short and not self._surely_alive.over():
                 self._removed[0] = 1
                 raise
             self._replace()
-        self._surely_alive = since_asking
+        self._surely_alive, self._surely_lingering = since_asking
 
     def _replace(self) -> None:
         self.pin = self._session.pin(self.pin.ts, self.pin.seconds_left)

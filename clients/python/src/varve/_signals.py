@@ -7,16 +7,15 @@ from types import FrameType
 
 def raise_interrupt_behind(error: Exception) -> None:
     """If `error` stands for what a signal handler raised, such as TimeoutError, raises that."""
-    cause = error.__context__
-    while cause is not None and not isinstance(cause, OSError):
-        cause = cause.__context__
-    if cause is None:
-        return
-    frames = [frame for frame, _ in traceback.walk_tb(cause.__traceback__)]
-    # The first frame caught it. If that is the program's, it is from before this call.
-    ours = frames and frames[0].f_globals.get("__name__", "").startswith(("redis.", "varve."))
-    if ours and any(itertools.starmap(_interrupts, itertools.pairwise(frames))):
-        raise cause from None
+    cause: BaseException | None = error
+    while cause and (cause := cause.__context__):
+        frames = [frame for frame, _ in traceback.walk_tb(cause.__traceback__)]
+        # The first frame caught it. If that is the program's, it is from before this call.
+        ours = frames and frames[0].f_globals.get("__name__", "").startswith(("redis.", "varve."))
+        if not ours:
+            return
+        if any(itertools.starmap(_interrupts, itertools.pairwise(frames))):
+            raise cause from None
 
 
 def _interrupts(outer: FrameType, inner: FrameType) -> bool:
