@@ -18,4 +18,6 @@ Cost: such a call is given up after `timeout`, like any write, and raises 3 s af
 | A command that sets a connection's deadline | A node that does not know it would run the write behind it with none, unseen. |
 | The earlier of this deadline and the command's own | A token is kept by its write's deadline, so a caller's own later copy could apply twice. |
 
+At first, one refusal by a node of 0.3.0 dropped the deadline for the rest of the call. A model-made test of this fix made such a copy land late at an upgraded node. Now only the node that refused gets one.
+
 **Tests.** `tests/e2e/writes/test_wrapped_deadlines.py`. One compares the client's list of changes with the server's.

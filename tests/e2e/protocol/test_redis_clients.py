@@ -115,11 +115,11 @@ def test_the_name_requires_a_watch_of_each_transaction(port, connect, key):
 def test_the_name_can_require_several_watches(port, connect, key, write):
     wire, transaction = connect(port), [["MULTI"], (write, key, 1), ["EXEC"]]
     first, second = ("WATCH", key), ("WATCH", "other")
-    assert wire("CLIENT", "SETNAME", "checkout:require-watch=2") == "OK"
+    assert wire("CLIENT", "SETNAME", "checkout:watches=2:require-watch") == "OK"
     assert wire.pipeline(second, *transaction)[-1].word == "UNKNOWN"
     assert wire("GET", key) is None
     assert wire.pipeline(first, second, *transaction, ("GET", key))[-1] == b"1"
-    assert wire("CLIENT", "SETNAME", "require-watch=two") == "OK"
+    assert wire("CLIENT", "SETNAME", "watches=two:require-watch") == "OK"
     assert wire.pipeline(first, second, *transaction)[-1].word == "UNKNOWN"
 
 

@@ -8,11 +8,13 @@ from typing import Any
 from . import errors
 from ._attempts import Attempts
 from ._deadlines import Deadlines
+from ._link import Limit, Link
 from ._router import Router
 from .values import Word
 
 # How a node of release 0.3.0, which a rolling upgrade may have left, refuses such a deadline.
 _NO_DEADLINES = re.compile("notafter|withdeadline|number of arguments|slowlog", re.IGNORECASE)
+_WRAPPER = "WITHDEADLINE"
 _RENEWALS_PER_LIFETIME = 3
 _CHANGES = frozenset(
     {"PUT", "INSERT", "UPDATE", "DELETE", "COMMIT"}
@@ -51,13 +53,31 @@ def change(
         raise errors.UnknownOutcomeError(f"it may or may not take effect: {error}") from error
 
 
+class _WhereKnown(Deadlines):
+    """Sends a copy with no deadline only to a node that has just refused one."""
+
+    def exchange(
+        self, link: Link, connection: Any, words: Sequence[Word], limit: Limit | None
+    ) -> Any:
+        try:
+            return super().exchange(link, connection, words, limit)
+        except errors.InvalidRequestError as error:
+            if not _NO_DEADLINES.search(str(error)):
+                raise
+        again = link.open(connection.extra_seconds)
+        if again.node_name != connection.node_name:
+            again.disconnect()
+            raise errors.UnreachableError(f"{link.address} no longer leads to the same node")
+        return link.exchange(again, words[1:] if words[0] == _WRAPPER else words, limit)
+
+
 class TimedChange:
     """One call's copies, each with a deadline, so that none takes effect after the call."""
 
     def __init__(self, router: Router, patience: float) -> None:
         self._router = router
         self._patience = patience
-        self._deadlines = Deadlines()
+        self._deadlines = _WhereKnown()
 
     def send(
         self, *words: Word, repeatable: bool = True, extra_seconds: float = 0, wrapped: bool = False
@@ -66,19 +86,15 @@ class TimedChange:
 
         A command that may not end in NOTAFTER must be `wrapped`.
         """
-        timed_words = ("WITHDEADLINE", *words) if wrapped else words
+        timed_words = (_WRAPPER, *words) if wrapped else words
         attempts = Attempts(self._patience, repeatable=repeatable, deadlines=self._deadlines)
         try:
             with self._deadlines.holding_interrupts():
                 return change(self._router, timed_words, attempts, extra_seconds)
-        except errors.VarveError as error:
+        except errors.VarveError:
             with self._deadlines.holding_interrupts():
                 self._deadlines.outwait()
-            invalid = isinstance(error, errors.InvalidRequestError)
-            if not invalid or not _NO_DEADLINES.search(str(error)):
-                raise
-        attempts.deadlines = None
-        return change(self._router, words, attempts, extra_seconds)
+            raise
 
     def outwait_renewing(self, pin_id: int, seconds: int) -> None:
         """Waits until no copy is on its way. The pin may be shorter than that."""

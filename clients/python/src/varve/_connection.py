@@ -48,7 +48,7 @@ class Connection(redis.Connection):
     ) -> None:
         timeout = access.timeout + extra_seconds
         super().__init__(host=host, port=port, socket_timeout=timeout)
-        self._extra_seconds = extra_seconds
+        self.extra_seconds = extra_seconds
         self._access = access
         self._greeting_seconds = greeting_seconds
 
@@ -68,7 +68,7 @@ class Connection(redis.Connection):
         """Waits no longer than `seconds` from now on, nor than its timeout."""
         if seconds <= 0:
             raise redis.TimeoutError("no time is left to deliver it")
-        self._sock.settimeout(min(seconds, self._access.timeout + self._extra_seconds))
+        self._sock.settimeout(min(seconds, self._access.timeout + self.extra_seconds))
 
     def await_departure(self) -> None:
         """Waits until the kernel has put nearly all that was sent on the network."""
@@ -89,7 +89,7 @@ class Connection(redis.Connection):
         # After a plain close, the kernel would go on sending an abandoned write for minutes.
         opened.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
         if sys.platform == "linux":
-            milliseconds = int(1000 * (_DELIVERY_SECONDS + self._extra_seconds))
+            milliseconds = int(1000 * (_DELIVERY_SECONDS + self.extra_seconds))
             opened.setsockopt(socket.IPPROTO_TCP, _TCP_USER_TIMEOUT, milliseconds)
             opened.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, SLICE_BYTES)
         if self._access.tls:

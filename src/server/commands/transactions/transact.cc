@@ -262,14 +262,15 @@ Task<Result<Receipt>> Attempts::Submit(Commit commit) {
   co_return verdict;
 }
 
-// One for a name that ends in `require-watch`, N for `require-watch=N`, and otherwise none.
+// None unless the name ends in `require-watch`. Then one, or N if `watches=N:` comes before that.
 int64_t RequiredWatches(std::string_view name) {
-  const size_t sign = name.rfind('=');
-  if (sign != std::string_view::npos && name.substr(0, sign).ends_with("require-watch")) {
-    // A mistyped number must not switch the check off.
-    return ParseInteger(name.substr(sign + 1)).value_or(INT64_MAX);
-  }
-  return name.ends_with("require-watch") ? 1 : 0;
+  constexpr std::string_view kLabel = "watches=";
+  if (!name.ends_with("require-watch")) return 0;
+  const size_t place = name.rfind(kLabel);
+  if (place == std::string_view::npos) return 1;
+  name.remove_prefix(place + kLabel.size());
+  // A mistyped number must not switch the check off.
+  return std::max<int64_t>(ParseInteger(name.substr(0, name.find(':'))).value_or(INT64_MAX), 1);
 }
 
 }  // namespace
@@ -282,7 +283,7 @@ bool HasLostWatch(const Client& client, const Watches& watches) {
 
 bool RequiresMulti(const Client& client) {
   return client.name.ends_with("require-multi") ||
-         client.name.find("require-multi:require-watch") != std::string::npos;
+         client.name.ends_with("require-multi:require-watch");
 }
 
 Error LostPartOfTransaction(std::string_view command) {
