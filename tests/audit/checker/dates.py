@@ -4,6 +4,7 @@ import math
 from itertools import combinations
 
 from audit.checker.causes import AFTERMATH
+from audit.checker.stalls import STORE
 from audit.checker.timeline import Timeline
 
 # Timestamps keep within this many seconds of the date.
@@ -12,6 +13,8 @@ TOLERANCE = 1
 GRAIN = 0.01
 # The log has the evidence for it this much later.
 SETTLING = 2
+# A leader with a wrong clock goes by the other nodes' this soon.
+CORRECTED_WITHIN = 2.5
 
 
 class Dates:
@@ -27,6 +30,7 @@ class Dates:
             for s in starts
         ]
         self._wrong_nodes = [start.node for start in starts]
+        self._processes = {*STORE, *(start.node for start in timeline.events("start"))}
         # When two were first wrong at once, which may have been most of those that were heard.
         overlaps = (
             later[0] for first, later in combinations(self._wrong, 2) if later[0] < first[1]
@@ -51,13 +55,16 @@ class Dates:
     def _any_wrong(self, since: float, until: float) -> bool:
         return any(start <= until and since <= end for start, end in self._wrong)
 
-    def _led_wrongly(self, time: float) -> bool:
-        """Whether a leader with a wrong clock dated that time, which takes prompt probes."""
-        since, until = time - TOLERANCE, time + SETTLING
-        leaders = self._timeline.leaders(since, until)
+    def _uncorrected(self, time: float) -> bool:
+        """Whether a node with a wrong clock had just begun to lead, or was left to date that."""
         return any(
-            node in leaders and start <= until and since <= end
+            term.leader == node
+            and start <= term.seen <= end
+            and time - term.seen >= -SETTLING
+            and time - term.seen - self._timeline.stalls.lost(term.seen, time, self._processes)
+            <= CORRECTED_WITHIN
             for node, (start, end) in zip(self._wrong_nodes, self._wrong, strict=True)
+            for term in self._timeline.terms
         )
 
     def disputed(self, time: float) -> bool:
@@ -71,5 +78,5 @@ class Dates:
     def sure(self, ts: int, asked_at: float) -> bool:
         """Whether the cluster had no cause to refuse that date."""
         time = self.time(ts)
-        unsure = self.in_doubt(time) or self.disputed(time) or self._led_wrongly(time)
+        unsure = self.in_doubt(time) or self.disputed(time) or self._uncorrected(time)
         return asked_at < self.outvoted and not unsure
