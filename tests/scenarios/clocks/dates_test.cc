@@ -43,7 +43,9 @@ TEST_F(Dates, ReadAtTheirOwnTimestampsWhileTheClocksAreRight) {
 TEST_F(Dates, AFastFirstNodeDoesNotMoveTheClock) {
   StartColdWith(5min);
   cluster_.Put("k", "alone");
-  cluster_.RunFor(1100ms);  // Only the store's clock is right, and it may give whole seconds.
+  cluster_.RunFor(100ms);
+  const When near = TrueDate();
+  cluster_.RunFor(1s);  // Only the store's clock is right, and it may give whole seconds.
   const When alone = TrueDate();
   StartTheRest();
   cluster_.Put("k", "together");
@@ -51,6 +53,9 @@ TEST_F(Dates, AFastFirstNodeDoesNotMoveTheClock) {
 
   ExpectEverywhere(TrueDate(), "together");
   ExpectEverywhere(alone, "alone");
+  for (TestNode& node : cluster_.nodes()) {
+    EXPECT_THAT(node.Get("k", near), testing::AnyOf("alone", "ERR"));
+  }
 }
 
 TEST_F(Dates, ThoseThatASlowFirstNodeSpoiledAreRefused) {

@@ -121,7 +121,7 @@ TEST_P(Restarts, OnAStoreThatIsALittleSlowCostNoAgeOrQuietDate) {
     for (Duration since = 0s; since < 20s; since += 250ms) {
       const When date = When::Date(before.ts + since);
       // Either clock may be the right one, so no date near a write can be served.
-      const bool is_quiet = since < 8s && GetParam() == StoreDates::kExact;
+      const bool is_quiet = since <= 9500ms && GetParam() == StoreDates::kExact;
       const std::string found = cluster_.follower().Get("k", date);
       EXPECT_THAT(found, AnyOf("old", is_quiet ? "old" : "ERR")) << since / 1ms;
       EXPECT_EQ(cluster_.follower().Get("k", AgeOf(date)), "old") << since / 1ms;
@@ -150,6 +150,7 @@ TEST_P(Restarts, OnAStoreThatIsALittleSlowCostNoAgeAtAnyPhaseOfItsSeconds) {
 }
 
 TEST_P(Restarts, AreNotNeededToForgetOneWrongDateFromTheStore) {
+  const Duration doubt = GetParam() == StoreDates::kExact ? 100ms : kClockTolerance;
   TestNode& leader = AddNodes(3);
   for (const Duration error : {1h, -1h}) {
     const When before = TrueDate();
@@ -158,7 +159,7 @@ TEST_P(Restarts, AreNotNeededToForgetOneWrongDateFromTheStore) {
     cluster_.store().StepWallClock(-error);
     for (Duration since = -2s; since < 3s; since += 100ms, cluster_.RunFor(100ms)) {
       ASSERT_EQ(cluster_.follower().Get("k", AgeOf(before)), "old");
-      const bool is_near = std::chrono::abs(since) < kClockTolerance;
+      const bool is_near = std::chrono::abs(since) < doubt;
       ASSERT_THAT(cluster_.follower().Get("k", When::Date(before.ts + since)),
                   AnyOf("old", is_near ? "ERR" : "old"));
     }
