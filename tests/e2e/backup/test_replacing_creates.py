@@ -1,6 +1,8 @@
 """Commands that run at once, on a MinIO that lets a create replace an object, as it does while its
 drives come and go."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from backup.test_backup_races import (  # noqa: F401
     BACKUPS,
@@ -10,10 +12,12 @@ from backup.test_backup_races import (  # noqa: F401
     proxy,
     serve,
 )
-from harness import varve
+from harness import varve, wait_until
 from s3_proxy import running_proxy, strip_header
 
 # ruff: noqa: F811
+
+INIT = ("init", "--store", BACKUPS)
 
 
 @pytest.fixture(autouse=True)
@@ -30,11 +34,26 @@ def creates_replace(proxy, monkeypatch):
 
 
 def test_a_slow_init_replaces_no_cluster(proxy):
-    with held(proxy, "PUT", "/backups/cluster", "init", "--store", BACKUPS) as slow:
-        quick = varve("init", "--store", BACKUPS, env=proxy.direct, check=False)
-    assert (quick.returncode, "probes/bid-" in quick.stderr) == (1, True), slow.output
+    bids = set()
+    with (
+        ThreadPoolExecutor(1) as thread,
+        running_proxy() as front,
+        held(front, "PUT", "/backups/cluster", *INIT) as slow,
+    ):
+        proxy.intercept = lambda _, path: bids.add(path) if "/probes/bid-" in path else None
+        quick = thread.submit(varve, *INIT, env=front.direct, check=False)
+        # Not until it gives up, since the slow one would do so soon after.
+        wait_until(lambda: len(bids) > 1 or quick.done(), "the quick one to yield")
+    assert quick.result().returncode != 0, slow.output
     assert slow.returncode == 0, slow.output
     varve("verify", "--store", BACKUPS)
+
+
+def test_an_init_names_the_bid_of_a_killed_one_whose_id_may_yet_land(proxy):
+    with held(proxy, "PUT", "/backups/cluster", *INIT) as killed:
+        killed.kill()
+        later = varve(*INIT, env=proxy.direct, check=False)
+    assert (later.returncode, "probes/bid-" in later.stderr) == (1, True), later
 
 
 def test_a_slow_first_backup_replaces_no_backup_store(serve, proxy, tmp_path):
