@@ -2,6 +2,7 @@
 
 import pytest
 import varve
+from harness import wait_until
 from stand_in import stand_in
 from varve._changes import is_change
 
@@ -82,3 +83,17 @@ def test_one_old_node_costs_no_other_its_deadline():
         with varve.connect([old.address, new.address]) as db:
             db.execute("CONFIG SET", "lease", "3s")
     assert [copy[-2] for copy in new.copies] == [b"NOTAFTER"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/execute-has-no-deadline.md"
+)
+def test_a_callers_own_deadline_does_not_outlast_the_call(shared_cluster, connect, key):
+    wire = connect(shared_cluster.leader())
+    late = "WITHDEADLINE", "PUT", key, "v", "NOTAFTER", NEVER, "NOTAFTER", 0
+
+    def verdict():
+        word = getattr(wire(*late), "word", "committed")
+        return word in ("committed", "LATE") and word
+
+    assert wait_until(verdict) == "LATE"
