@@ -17,6 +17,9 @@ This happens only if `--keep` was given, and drops nothing that success would ha
 | A step's room in the reserve | Small changes fill a store until less is free than one table. |
 | Blobs that grow with the tree, as tables do | With 600 values of 10 kB in one blob, the backups were dropped and nothing was freed: the blob's live half was more than a step may move. |
 
+**A mistake.** At first every store held a step's room. A model-made test of the fix found that beside 0.3.0's large blobs this was a quarter of a store of 16 MB, and backups that used to fit got `FULL`.
+A tree with an object of over twice the size that it would be given now holds none (`test_no_step_is_held_for_a_blob_that_is_most_of_the_store`).
+
 **What is left.** A store that an earlier release filled has no reserve, and needs room for one step before this helps. Its blobs of 32 MiB may be too large for a step until the store has about 500 MB.
 
 **Tests.** `test_a_lower_keep_makes_room` and `test_a_lower_keep_drops_nothing_if_no_step_fits`, in `tests/e2e/space/test_full_backup_store.py`.

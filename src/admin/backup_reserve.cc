@@ -19,6 +19,17 @@ Task<> Grow(Filler& filler, uint64_t bytes) {
   }
 }
 
+// Not if single objects are far too large for the tree, as releases up to 0.3.0 made them. A step
+// would then keep much of the store from the changes, and still might not fit.
+bool IsWorthAStepsRoom(const Checkpoint& last, const Extent& extent) {
+  uint64_t largest = extent.largest_blob;
+  for (const Run& run : last.manifest().tree.row_runs) {
+    for (const TableInfo& table : run.tables) largest = std::max(largest, table.size);
+  }
+  return !last.manifest().cut.state.pins.empty() &&
+         largest <= 2 * ScaledBlobBytes(last.storage().tuning, extent);
+}
+
 }  // namespace
 
 Task<> KeepReserve(const Checkpoint& last, ReserveFor purpose) {
@@ -26,7 +37,7 @@ Task<> KeepReserve(const Checkpoint& last, ReserveFor purpose) {
   if (const Status listed = co_await filler.List(); !listed.ok()) co_return;
   const Extent extent = Extent::Of(last.manifest().tree);
   const uint64_t roots = kLeastReserveBytes + kManifestsInReserve * extent.manifest;
-  if (purpose == ReserveFor::kRootsAndStep && !last.manifest().cut.state.pins.empty()) {
+  if (purpose == ReserveFor::kRootsAndStep && IsWorthAStepsRoom(last, extent)) {
     const uint64_t both = roots + StepBytes(extent, last.storage().tuning);
     co_await Grow(filler, both);
     co_await filler.ShrinkTo(both);

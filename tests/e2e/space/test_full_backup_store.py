@@ -146,3 +146,12 @@ def test_a_lower_keep_drops_nothing_if_no_step_fits(serve, small_disk):  # noqa:
     write(node, range(400))
     assert "FULL" in back_up(node, backups, "--keep=1", check=False).stderr
     assert timestamps(backups) == kept
+
+
+def test_no_step_is_held_for_a_blob_that_is_most_of_the_store(serve, small_disk):  # noqa: F811
+    node, backups = serve(), small_disk / "backups"
+    node.call("PUT", "large", os.urandom(8 << 20))
+    leave_free(small_disk, 9 << 20)
+    for turn in range(4):
+        node.call("PUT", turn, os.urandom(150_000))
+        back_up(node, backups)
