@@ -9,8 +9,6 @@ Model-made tests and reviews found these. No fix has been tried, and only two ha
 | What happens | Evidence |
 | --- | --- |
 | A store clock that is steadily fast gets a new cluster's writes with `NOTAFTER` refused for a minute | 3 of 3 runs |
-| `restore` succeeds with 2 or 5 inodes left, and then no node leads | One run of each |
-| Two backups at once both exit with 1, though both are saved | Once |
 | With deputies, a follower that has lost the store refuses ages | One of 1,300 seeds with `--deputies` |
 | With two nodes, a cut and a stall that begin together depose the leader. A refused link and a log that stands still are also all that shows its death. | `CostlyElection.OpenBugFollowsACutAndAShortStallInAClusterOfTwo` |
 | `UPGRADE` misses a paused old node if the leader has only just started | Reading |

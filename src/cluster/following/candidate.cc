@@ -89,7 +89,8 @@ Election::Circumstances Candidate::Circumstances(Duration request) const {
       .held_up = node_.starvation.held_up(),
       .comes_last = comes_last,
       .held_last = tail.last_claim > 0 && node_.last_led == tail.last_claim &&
-                   (tail.campaigns() > 0 || !tail.handover)};
+                   (tail.campaigns() > 0 || !tail.handover),
+      .faces_panel = tailer_.last_panel().has_value()};
 }
 
 Instant Candidate::Due(Duration request) const {

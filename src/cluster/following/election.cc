@@ -11,6 +11,12 @@ namespace {
 
 // A node waits twice as long for each rival that it has cut short, up to this often.
 constexpr size_t kMostDoublings = 5;
+// Many nodes would each take a turn at that. So all wait at least a second, doubled for each claim
+// that they have seen in a row beyond the first few.
+constexpr int64_t kFewClaims = 2;
+constexpr int64_t kMostSharedDoublings = 3;
+// A leader is allowed the time of so many creates, and so is a campaign, besides its runoff.
+constexpr int kCreatesAllowed = 4;
 // A silence that ended well is forgotten in this many times its length.
 constexpr int kSilenceMemory = 50;
 // A leader may have been silent over some huge command, which its successor is then sent. So a
@@ -45,6 +51,7 @@ bool EndsInStraggler(const Tail& tail, const Election::Circumstances& given, Ins
 void Election::Watch(const Tail& tail, Duration lease_setting, Contact contact, Instant replied_at,
                      Instant now) {
   const Duration passed = Elapsed(std::exchange(watched_at_, now), now);
+  if (first_claim_seen_ <= tail.last_writer) first_claim_seen_ = tail.last_claim;
   const bool same_leader =
       std::exchange(watched_number_, tail.last_claim) == tail.last_claim && tail.has_leader();
   linked_ = contact == Contact::kLinked;
@@ -72,11 +79,11 @@ void Election::OnAskedBy(const std::string& rival, const Circumstances& given, I
 }
 
 void Election::OnKnocked(Instant began, Instant now) {
-  knocked_at_ = now;
-  knock_time_ = Elapsed(began, now);
+  knock_before_ = std::exchange(knock_, {now, Elapsed(began, now)});
 }
 
 void Election::OnClaimed(const Tail& tail) {
+  if (first_claim_seen_ <= tail.last_writer) first_claim_seen_ = tail.last_claim + 1;
   if (tail.campaigns() > 0 && !WasOverwritten(tail)) cut_short_.insert(tail.last_claim);
   if (cut_short_.size() > kMostDoublings) cut_short_.erase(cut_short_.begin());
 }
@@ -112,6 +119,14 @@ Duration Election::Patience(const Tail& tail, const Circumstances& given, Durati
   const Duration needed =
       tail.campaigns() > 0 ? TimeToStart(given) : kRequestsToTakeOver * given.request;
   return std::max({lease, needed, successor.time_needed}) * (1 << doublings);
+}
+
+// Only a runoff makes a campaign long. Claims also pile up while a panel cannot be dismissed.
+Duration Election::PatienceInADuel(const Tail& tail, const Circumstances& given) const {
+  if (given.requests_in_a_runoff == 0 || given.faces_panel || first_claim_seen_ <= tail.last_writer)
+    return 0s;
+  const int64_t doublings = tail.last_claim - first_claim_seen_ + 1 - kFewClaims;
+  return doublings > 0 ? 1s * (1 << std::min(doublings, kMostSharedDoublings)) : 0s;
 }
 
 Instant Election::LastSign(const Tail& tail) const {
@@ -184,8 +199,17 @@ Instant Election::DueAlone(const Tail& tail, const Circumstances& given) const {
   return std::max(ClaimTime(tail, given), KnockSettled(tail, given));
 }
 
+Duration Election::Knock::Delay(const Circumstances& given) const {
+  return std::max<Duration>(took - given.requests_in_a_create * given.request, 0s);
+}
+
+// The store may write far more slowly than it reads. A node then keeps knocking until the holder
+// has had time for its writes, or a knock is quick.
 bool Election::NeedsKnock(const Tail& tail, const Circumstances& given) const {
-  return !IsVacant(tail, given) && !WasOverwritten(tail) && knocked_at_ <= tail.moved_at;
+  if (IsVacant(tail, given)) return false;
+  if (knock_.at <= tail.moved_at && !WasOverwritten(tail)) return true;
+  const int writes = kCreatesAllowed + (tail.has_leader() ? 0 : given.requests_in_a_runoff);
+  return tail.moved_at + writes * knock_.Delay(given) > std::max(knock_.at, ClaimTime(tail, given));
 }
 
 // Early, so that on a slow store the knock and the look after it delay the claim little.
@@ -198,8 +222,10 @@ Instant Election::KnockTime(const Tail& tail, const Circumstances& given) const 
 
 Instant Election::KnockSettled(const Tail& tail, const Circumstances& given) const {
   if (IsVacant(tail, given)) return kLongAgo;
-  const Duration delay = knock_time_ - given.requests_in_a_create * given.request;
-  return knocked_at_ + std::clamp<Duration>(delay, 0s, given.lease_setting / 4);
+  const auto settled = [&](const Knock& knock) {
+    return knock.at + std::min(knock.Delay(given), given.lease_setting / 4);
+  };
+  return std::max(settled(knock_before_), settled(knock_));
 }
 
 Instant Election::ClaimTime(const Tail& tail, const Circumstances& given) const {
@@ -212,7 +238,7 @@ Instant Election::ClaimTime(const Tail& tail, const Circumstances& given) const 
   }
   const Duration deference = given.comes_last ? given.lease_setting / 8 + 12 * given.request : 0s;
   const Duration patience = Patience(tail, given, given.lease_setting);
-  Instant due = tail.moved_at + patience;
+  Instant due = tail.moved_at + std::max(patience, PatienceInADuel(tail, given));
   Instant lease_over_at = tail.lease.over_at();
   if (tail.campaigns() > 0) {
     // The rival waits for the lease too, and then writes its start.

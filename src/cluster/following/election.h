@@ -37,6 +37,8 @@ class Election {
     bool comes_last = false;
     // This process led the newest epoch itself, and has given up.
     bool held_last = false;
+    // The last record names deputies.
+    bool faces_panel = false;
   };
 
   enum class Step : uint8_t { kWait, kAsk, kKnock, kClaim };
@@ -72,8 +74,17 @@ class Election {
   Instant CarriedAt(const Tail& tail, const Circumstances& given) const;
 
  private:
+  struct Knock {
+    // How much longer it took than the store's reads would explain.
+    Duration Delay(const Circumstances& given) const;
+
+    Instant at = kLongAgo;  // When it was answered.
+    Duration took{};
+  };
+
   // How long the holder may show no sign of life, if it is allowed `lease`.
   Duration Patience(const Tail& tail, const Circumstances& given, Duration lease) const;
+  Duration PatienceInADuel(const Tail& tail, const Circumstances& given) const;
   Instant LastSign(const Tail& tail) const;
 
   // The last ballot found the leader gone.
@@ -95,6 +106,7 @@ class Election {
   // What Watch has seen.
   Instant watched_at_;
   int64_t watched_number_ = 0;
+  int64_t first_claim_seen_ = 0;  // Since a leader last wrote, if it is above that number.
   bool linked_ = false;
   Instant link_lost_at_ = kLongAgo;
   Instant replied_at_ = kLongAgo;
@@ -105,8 +117,8 @@ class Election {
 
   std::optional<Ballot> ballot_;
   Instant awaits_rival_until_ = kLongAgo;
-  Instant knocked_at_ = kLongAgo;
-  Duration knock_time_{};
+  Knock knock_;
+  Knock knock_before_;
   // The newest numbers that this node has tried to take from a rival.
   std::set<int64_t> cut_short_;
   int64_t overwritten_number_ = 0;
