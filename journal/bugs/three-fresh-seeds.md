@@ -22,9 +22,9 @@ and those from 12030000 had `--deputies`. The rest had no option.
 | Seeds | Failure |
 | --- | --- |
 | 12042049 | **`LATEST` missed a write whose deadline had passed.** Both nodes' wall clocks were fast, and the leader was frozen with its clock more than once. |
-| 12014840 | **Dates were up to 6 s too new,** after every node's clock was set back. |
-| 12005938 | **A date was 0.7 s too old,** on a lone node with a wrong clock, after a freeze. |
-| 12015241 | **An age did not count from after its connection's past.** |
+| 12014840 | **Dates were up to 6 s too new,** after every node's clock was set back. [Fixed.](pause-ends-a-dispute.md) |
+| 12005938 | **A date was 0.7 s too old,** on a lone node with a wrong clock, after a freeze. [Fixed.](disputed-dates-are-guessed.md) |
+| 12015241 | **An age did not count from after its connection's past.** [The check was wrong.](age-check-misses-a-step.md) |
 | 12016872, 12019559, 12045457, 12054186, 12055146, 12061972 | Writes still got `UNKNOWN` once the faults had stopped. [Fixed](state-makes-every-batch-late.md). |
 | 12017179, 12041305 | No reachable leader in time, after a handover that took 11 s or more in tiny records. [Fixed](state-makes-every-batch-late.md). |
 | 12059885 | The same, with a successor that was slow to catch up. [Fixed](gaps-filled-one-by-one.md). |
