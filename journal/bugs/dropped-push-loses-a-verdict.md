@@ -14,6 +14,10 @@ for slow nodes, and has collected the record when the follower looks in the stor
 The checker excuses a jump after a full ingest. It misses this one, which fills and is pruned between two of its looks, before the follower next reads the store.
 
 **Why it is open.** A real leader waits 10 s for a slow node, and a write with no verdict gets `UNKNOWN` after 3.5 s anyway. The short waits are what test reads against pruning, as for
-[a follower that is dropped](healthy-follower-dropped-for-a-roster.md). No fix was tried, and the checker is unchanged, so a long sweep may fail such a seed again.
+[a follower that is dropped](healthy-follower-dropped-for-a-roster.md). The checker is unchanged, so a long sweep may fail such a seed again.
+
+**Partial fix.** Seed 205 with `--failing-minio` showed the same behind a frozen relay: the record was deleted 27 ms after it was written. When the leader leaves a known node behind, it now keeps the log
+for as long as a write waits, however short its patience is. Tables go as soon as before, and a real leader behaves as it did. `MissedPush.IsStillInTheStoreThoughTheLeaderCollectsAtOnce` shows it.
+A follower whose ingest is full still jumps, since the checkpoint that it awaited is gone. Keeping the log for nodes that a new leader has yet to hear from broke two tests that need it collected.
 
 **Test.** `DroppedPush.OpenBugLosesAVerdictIfTheLeaderCollectsAtOnce` is expected to fail. In its control the leader waits as usual.

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "base/limits.h"
 #include "compaction/jobs.h"
 
 namespace varve {
@@ -76,16 +77,20 @@ Task<> Collector::SweepLoop() {
     Retire();
     // The log usually stays for one more root, so that fewer nodes must jump over it.
     if (reserve_.full()) last_needless_ = kept_.front().checkpoint->manifest().cut.slot;
-    const std::pair goal(kept_.front().checkpoint->id(), last_needless_);
+    const std::pair goal(
+        kept_.front().checkpoint->id(),
+        reprieves_.empty() ? last_needless_ : std::min(last_needless_, reprieves_.front().after));
     if (swept == goal && Now() < retry_at) {
+      const bool waits = kept_.size() > 1 || !reprieves_.empty();
       co_await root_written_.WaitUntil(
-          std::min(retry_at, kept_.size() > 1 ? Now() + kRetireCheckInterval : Instant::max()));
+          std::min(retry_at, waits ? Now() + kRetireCheckInterval : Instant::max()));
       continue;
     }
     const int64_t milestone = milestone_;
     const Status done = co_await RunOn(
-        executor_, [oldest = kept_.front().checkpoint, epoch = epoch_, last = last_needless_,
-                    mark] { return Collect(oldest, epoch, last, mark); });
+        executor_, [oldest = kept_.front().checkpoint, epoch = epoch_, last = goal.second, mark] {
+          return Collect(oldest, epoch, last, mark);
+        });
     // What is left must not hold up the rest, since it may never go.
     swept = goal;
     reserve_.OnSwept(goal.first);
@@ -115,18 +120,23 @@ Task<> Collector::RootSweepLoop() {
   }
 }
 
-bool Collector::Reached(const Committed& committed) const {
-  if (census_.holds().oldest_checkpoint >= committed.checkpoint->id()) return true;
+bool Collector::MovesOn(Slot from, const Committed& committed) {
+  const CheckpointId oldest = census_.holds().oldest_checkpoint;
+  if (oldest >= committed.checkpoint->id()) return true;
   if (Now() < committed.at + patience_) return false;
   REACHED("collect.slow_node_left_behind");
+  if (oldest != Holds().oldest_checkpoint)
+    reprieves_.push_back({from, committed.at + kRequestTimeout});
   return true;
 }
 
 void Collector::Retire() {
-  inherited_retired_ = inherited_retired_ || Reached(kept_.front());
-  while (kept_.size() > 1 && kept_[1].checkpoint->id() <= rooted_ && Reached(kept_[1])) {
+  inherited_retired_ = inherited_retired_ || MovesOn({}, kept_.front());
+  while (kept_.size() > 1 && kept_[1].checkpoint->id() <= rooted_ &&
+         MovesOn(kept_[0].checkpoint->manifest().cut.slot, kept_[1])) {
     kept_.pop_front();
   }
+  std::erase_if(reprieves_, [](const Reprieve& each) { return Now() >= each.until; });
 }
 
 }  // namespace varve

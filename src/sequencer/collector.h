@@ -25,6 +25,12 @@ class Collector {
   void Add(CheckpointPtr checkpoint, Slot confirmed);
 
  private:
+  // A known node that was left behind may await a verdict in the log after this slot (W7).
+  struct Reprieve {
+    Slot after;
+    Instant until;
+  };
+
   struct Committed {
     CheckpointPtr checkpoint;
     Slot confirmed;
@@ -36,7 +42,8 @@ class Collector {
   // Apart from other sweeps, since an earlier release may have left millions of roots.
   Task<> RootSweepLoop();
   // Whether every node has let go of the checkpoints before this one, or has had long enough to.
-  bool Reached(const Committed& committed) const;
+  // Those end at slot `from`.
+  bool MovesOn(Slot from, const Committed& committed);
   // Forgets the checkpoints that no node needs any more, but none that the newest root needs.
   void Retire();
 
@@ -57,6 +64,7 @@ class Collector {
   Signal added_;
   Signal root_written_;
   Signal swept_;
+  std::deque<Reprieve> reprieves_;
   TaskScope tasks_;
 };
 

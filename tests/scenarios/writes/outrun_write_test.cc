@@ -38,5 +38,21 @@ TEST(DroppedPush, OpenBugLosesAVerdictIfTheLeaderCollectsAtOnce) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "OK"), "UNKNOWN");
 }
 
+TEST(MissedPush, IsStillInTheStoreThoughTheLeaderCollectsAtOnce) {
+  TestCluster cluster(
+      {.nodes = 1, .node = {.tuning = {.backlog_bytes = 1, .retire_patience = 1ms}}});
+  TestNode& node = cluster.AddNode({.may_lead = false});
+  cluster.RunFor(5s);
+  cluster.Cycle();
+  node.CutOffFromStore();
+  cluster.Block(cluster.leader(), node);
+  auto write = node.SubmitAsync(Write(OpKind::kPut, "k", "v"));
+  cluster.RunFor(20ms);
+  cluster.Cycle(3);
+  cluster.network().BreakLinks(node.name());
+  cluster.Heal();
+  EXPECT_EQ(Outcome(write.get()), "OK");
+}
+
 }  // namespace
 }  // namespace varve::sim
