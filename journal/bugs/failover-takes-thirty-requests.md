@@ -14,7 +14,7 @@ So after four creates of silence it knocked, looked, asked its peers, and often 
 
 **Fix.** The campaign and its proof are unchanged.
 
-- A ballot that falls due within one request of a look is awaited, beside any knock, and a claim follows it at once.
+- A ballot that falls due within one request of a look is awaited, beside any knock, and a claim follows it at once. If the leader answers that it has stepped down, the node looks first: without that, a named successor that had missed the handover was outrun.
 - Beyond a lease, a node waits only until its peers would no longer say that they hear the leader. Refusals count as late as before.
 - The knock begins two requests sooner, so that the look after it comes at about four creates, and not later.
 

@@ -26,6 +26,7 @@ void Ballot::OnAnswer(const std::string& name, const std::optional<Stance>& stan
   }
   holder_gone_ |= from_holder;
   if (stance) {
+    holder_resigned_ |= from_holder;
     agreed_ += stance->hears < question_.number ? 1 : 0;
   } else if (question_.left.contains(name)) {
     --voters_;

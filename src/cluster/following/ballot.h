@@ -38,6 +38,8 @@ class Ballot {
   bool is_open(Instant now) const;
   // The leader's process has ended, or no longer leads.
   bool holder_gone() const { return holder_gone_; }
+  // It has answered that it no longer does.
+  bool holder_resigned() const { return holder_resigned_; }
   // Others besides the holder were asked, and none of them has agreed.
   bool stands_alone() const { return question_.asked > 1 && agreed_ == 1; }
   // From when it counts as carried, or else Instant::max(). A refusal may come from a firewall, so
@@ -53,6 +55,7 @@ class Ballot {
   size_t answers_ = 0;
   bool vetoed_ = false;
   bool holder_gone_ = false;
+  bool holder_resigned_ = false;
   // When there first was a majority, without refusals and with them.
   std::optional<Instant> most_agreed_at_;
   std::optional<Instant> most_gone_or_agreed_at_;

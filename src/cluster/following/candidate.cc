@@ -150,6 +150,7 @@ Task<Status> Candidate::Knock() {
 Task<bool> Candidate::AwaitBallot(Duration request) {
   const Tail& tail = tailer_.tail();
   for (const Instant until = Now() + request; Now() < until && Stands();) {
+    if (election_.Resigned(tail)) break;
     const Election::Circumstances given = Circumstances(request);
     if (Now() >= election_.CarriedAt(tail, given)) co_return true;
     if (Now() >= election_.AskTime(tail, given)) AskPeers();

@@ -54,6 +54,10 @@ class Election {
 
   Ballot& OnAsked(Ballot ballot) { return ballot_.emplace(std::move(ballot)); }
   Instant answers_due() const { return ballot_ ? ballot_->answers_due() : kLongAgo; }
+  // The last ballot found that the leader has stepped down, so the log may name its successor.
+  bool Resigned(const Tail& tail) const {
+    return ballot_ && ballot_->number() == tail.last_claim && ballot_->holder_resigned();
+  }
   // A rival has asked this node, which leaves it time to claim, unless it is asking too and comes
   // first by name.
   void OnAskedBy(const std::string& rival, const Circumstances& given, Instant now);
