@@ -280,6 +280,13 @@ void Excuses::AddElections(const History& history, const Plan& plan) {
     const WorldTime began = winner->tries.front();
     const WorldTime ended = next == winners.end() ? kForever : next->second->tries.back();
     reigns_[winner->node] += Between(began, ended);
+    const auto sealer =
+        std::find_if(winners.upper_bound(epoch), winners.end(),
+                     [](const auto& each) { return each.second->tries.size() > 1; });
+    if (winner->tries.size() > 1) {
+      judging_[winner->node] += Between(
+          winner->tries[1], sealer == winners.end() ? kForever : sealer->second->tries.back());
+    }
     const Spans unfit = During(winner->node, {kDown, kFrozen, kLogFaulty}, began, ended);
     AddToAll(kLeaderUnfit, inevitable(unfit));
     // Each record starts the others' wait again, as between two freezes.
@@ -415,7 +422,7 @@ void Excuses::AddQueues(const History& history, const Plan& plan) {
     const std::string node = NodeName(i);
     const size_t limit = plan.nodes[i].tuning.queue_bytes + Proposal{}.bytes();
     At(node, kQueueFull) = Above(own[node], limit - 1);
-    AddToAll(kLeaderQueueFull, Above(all, limit - 1) & reigns_[node]);
+    AddToAll(kLeaderQueueFull, Above(all, limit - 1) & judging_[node]);
   }
 }
 

@@ -56,6 +56,8 @@ class Excuses {
   std::map<std::string, std::array<Spans, kExcuses>> spans_;
   // From a node's winning claim until its successor's start.
   std::map<std::string, Spans> reigns_;
+  // From its start until the next. A claim alone does not keep its verdicts out of the log.
+  std::map<std::string, Spans> judging_;
   std::vector<Trouble> link_cuts_;
 };
 
