@@ -36,3 +36,6 @@ and those from 12030000 had `--deputies`. The rest had no option.
 | 12040580 | `STEPDOWN` passed over a node from which the store hid a record. That is right, but the simulator's recorder does not note a false miss of the watch's `HEAD`. Open. |
 
 **Test.** None but the seeds.
+
+At 1dbb1a16, seed 13020097 had no recovery under a leader with one record of 58 bytes in flight, like those above. In 13013317, two nodes that had each led without writing
+[took the next stamp for a freeze](stalled-log-taken-for-freeze.md), it seems, and refused a write. That is open.
