@@ -67,6 +67,15 @@ class Dates:
             for term in self._timeline.terms
         )
 
+    def _probed_late(self, time: float) -> bool:
+        """Whether a leader with a wrong clock was flooded. Its correction needs prompt probes."""
+        since, until = time - AFTERMATH, time + SETTLING
+        leaders = self._timeline.leaders(since, until)
+        return bool(self._timeline.in_force(["flood"], since, until)) and any(
+            node in leaders and start <= until and since <= end
+            for node, (start, end) in zip(self._wrong_nodes, self._wrong, strict=True)
+        )
+
     def disputed(self, time: float) -> bool:
         """Whether a wrong clock ran at about that time, while some right ones went unheard."""
         since, until = time - AFTERMATH, time + TOLERANCE
@@ -79,4 +88,4 @@ class Dates:
         """Whether the cluster had no cause to refuse that date."""
         time = self.time(ts)
         unsure = self.in_doubt(time) or self.disputed(time) or self._uncorrected(time)
-        return asked_at < self.outvoted and not unsure
+        return asked_at < self.outvoted and not unsure and not self._probed_late(time)
