@@ -2,7 +2,7 @@
 
 State: fixed
 
-Cost: on S3 servers other than Amazon's, four more requests to make a store. A command that is killed between its bid and its id, a few requests, leaves a bid that an operator must remove.
+Cost: on S3 servers other than Amazon's, four more requests to make a store. An `init` or a `restore` that is killed or loses the store between its bid and its id, a few requests, leaves a bid that an operator must remove.
 
 **Found by** a model of the log, after which it became an assumption.
 
@@ -15,6 +15,10 @@ Behind a proxy that drops the create's condition, both `init`s reported a cluste
 
 A later command could have finished a dead bidder's work with the same id. But the bidder may be only slow, and its first root, which has other latches and settings, could then replace theirs.
 
+A tester of that fix found that one 503 failed the command, and that an outage left a bid which stopped every later backup. A command now bids again after a failure, and keeps trying to withdraw, for 15 s each.
+No patience outlasts every outage, so a bid also names its id, and a first backup takes up the id of a backup's bid that it finds. Bids for one id are no rivals. That is safe for a backup, whose id holds nothing else,
+and whose first root never was under the bid. Two that both leave bids, for different ids, still need an operator.
+
 Drives that hide a bid and are not reported away can still do harm. An empty store has no object that could prove anything by being present.
 
-**Tests.** `test_a_slow_init_replaces_no_cluster` and `test_a_slow_first_backup_replaces_no_backup_store`.
+**Tests.** `test_a_slow_init_replaces_no_cluster`, `test_a_slow_first_backup_replaces_no_backup_store`, `test_a_first_backup_goes_on_from_one_that_lost_the_store` and `test_an_init_bids_again_after_a_failure`.

@@ -13,6 +13,7 @@
 #include "client/pin.h"
 #include "custody/owned_store.h"
 #include "store/date.h"
+#include "store/drives.h"
 
 namespace varve {
 namespace {
@@ -255,6 +256,8 @@ Task<Result<BackupReport>> Backup(client::Client& client, Store& store, BackupOp
   // If the store has been replaced, that is why an object was missing, or why the backup is gone.
   const Status still_owned = co_await owned.Check();
   if (still_owned.Is(ErrorCode::kCorrupt)) co_return still_owned.error();
+  // Last, since a timestamp could fall below the horizon meanwhile.
+  co_await HealNewest(store);
   co_return report;
 }
 

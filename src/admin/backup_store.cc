@@ -10,7 +10,6 @@
 #include "catalog/identity.h"
 #include "store/absence.h"
 #include "store/create.h"
-#include "store/drives.h"
 #include "store/open_store.h"
 
 namespace varve {
@@ -63,8 +62,8 @@ Task<Result<ClusterId>> MakeBackupStore(Store& store) {
   // The trial writes, so it must not run in a store that holds something else.
   CO_RETURN_IF_ERROR(co_await CheckIsEmpty(store));
   CO_RETURN_IF_ERROR(co_await TryOutStore(store));
-  const ClusterId id{Executor::Current().Random()};
-  CO_RETURN_IF_ERROR(co_await ClaimFor(Purpose::kBackups, store, SaveBackupId(store, id)));
+  CO_ASSIGN_OR_RETURN(const ClusterId id, co_await ChooseBackupId(store));
+  CO_RETURN_IF_ERROR(co_await ClaimFor(Purpose::kBackups, id, store, SaveBackupId(store, id)));
   co_return id;
 }
 
@@ -143,7 +142,6 @@ Task<Result<ClusterId>> ClaimBackupStore(Store& store) {
     // It may have changed since the last backup. If it is full, this backup's sweep may free room.
     const Status tried = co_await TryOutStore(store);
     if (!tried.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(tried);
-    co_await HealNewest(store);
   }
   if (!found.Is(ErrorCode::kNotFound)) co_return found;
   const Result<ClusterId> made = co_await MakeBackupStore(store);

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+
 #include "base/async.h"
 #include "catalog/identity.h"
 #include "store/absence.h"
@@ -12,7 +15,13 @@ namespace varve {
 namespace {
 
 constexpr std::string_view kBidPrefix = "probes/bid-";
-constexpr Duration kRivalPatience = 15s;
+// For a rival, or for a store that fails.
+constexpr Duration kPatience = 15s;
+
+// In a bid's name, the id comes next, and then a random number.
+std::string BidPrefix(Purpose purpose) {
+  return fmt::format("{}{}-", kBidPrefix, purpose == Purpose::kCluster ? "cluster" : "backups");
+}
 
 Task<Status> CheckHasNoId(Store& store) {
   for (const std::string_view name : {kIdentityName, kBackupIdName}) {
@@ -24,14 +33,14 @@ Task<Status> CheckHasNoId(Store& store) {
   co_return kOk;
 }
 
-// Writes a bid, and then looks for others. So of two rivals, at least one sees the other. Fails
-// with kExists if it does, and with kInvalid once the store is in use.
-Task<Status> Bid(Store& store, std::string own) {
+// Writes a bid, and then looks for any that lack `prefix`. So of two rivals, at least one sees the
+// other. Fails with kExists if it does, and with kInvalid once the store is in use.
+Task<Status> Bid(Store& store, std::string prefix, std::string own) {
   CO_RETURN_IF_ERROR(co_await store.CreateOnce(own, {}));
   CO_ASSIGN_OR_RETURN(const auto objects,
                       co_await store.List(std::string(kProbePrefix), "", Lane::kLog));
   for (const ObjectInfo& object : objects) {
-    if (!object.name.starts_with(kBidPrefix) || object.name == own) continue;
+    if (!object.name.starts_with(kBidPrefix) || object.name.starts_with(prefix)) continue;
     // Losers need not wait for each other.
     CO_RETURN_IF_ERROR(co_await CheckHasNoId(store));
     co_return MakeError(ErrorCode::kExists,
@@ -45,28 +54,56 @@ Task<Status> Bid(Store& store, std::string own) {
   co_return co_await store.CheckWhole();
 }
 
-// MinIO can let a late create replace a rival's id, and all that the store holds is sealed with
-// that. So only one command may send such a create at all.
-Task<Status> ClaimAlone(Store& store, Task<Status> claim) {
-  const Instant deadline = Now() + kRivalPatience;
+// Adds each bid to `sent`. No name is used twice, since a delete may land late.
+Task<Status> BidUntilAlone(Store& store, std::string prefix, std::vector<std::string>& sent) {
+  const Instant deadline = Now() + kPatience;
   for (Backoff backoff(50ms, 2s);; co_await backoff.Wait()) {
-    const std::string bid = fmt::format("{}{:016x}", kBidPrefix, Executor::Current().Random());
+    sent.push_back(fmt::format("{}{:016x}", prefix, Executor::Current().Random()));
     const Instant began = Now();
-    const Status alone = co_await Bid(store, bid);
-    Status claimed = alone;
-    if (alone.ok()) claimed = co_await claim;
-    const bool may_yet_land = alone.ok() && claimed.Is(ErrorCode::kUnavailable);
-    if (!may_yet_land) std::ignore = co_await store.Delete({bid});
-    if (!alone.Is(ErrorCode::kExists)) co_return claimed;
+    const Status alone = co_await Bid(store, prefix, sent.back());
+    if (!alone.Is(ErrorCode::kExists) && !alone.Is(ErrorCode::kUnavailable)) co_return alone;
     if (began >= deadline) co_return Error{ErrorCode::kUnavailable, alone.error().message};
+    std::ignore = co_await store.Delete(sent);
     // On a slow store, rivals would otherwise keep meeting.
     co_await Sleep(Jitter(std::min<Duration>(4 * Elapsed(began, Now()), 5s)));
   }
 }
 
+Task<> Withdraw(Store& store, std::vector<std::string> bids) {
+  const Instant deadline = Now() + kPatience;
+  for (Backoff backoff(50ms, 2s); Now() < deadline; co_await backoff.Wait()) {
+    if ((co_await store.Delete(bids)).ok()) co_return;
+  }
+}
+
+// MinIO can let a late create replace a rival's id, and all that the store holds is sealed with
+// that. So only one id may be sent at all.
+Task<Status> ClaimAlone(Store& store, std::string prefix, Task<Status> claim) {
+  std::vector<std::string> bids;
+  const Status alone = co_await BidUntilAlone(store, std::move(prefix), bids);
+  Status claimed = alone;
+  if (alone.ok()) claimed = co_await claim;
+  const bool may_yet_land = alone.ok() && claimed.Is(ErrorCode::kUnavailable);
+  if (!may_yet_land) co_await Withdraw(store, std::move(bids));
+  co_return claimed;
+}
+
 }  // namespace
 
-Task<Status> ClaimFor(Purpose purpose, Store& store, Task<Status> claim) {
+Task<Result<ClusterId>> ChooseBackupId(Store& store) {
+  const ClusterId fresh{Executor::Current().Random()};
+  if (AbsenceIn(store) != Absence::kReported) co_return fresh;
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await store.List(std::string(kProbePrefix), "", Lane::kLog));
+  for (const ObjectInfo& object : objects) {
+    absl::string_view rest = object.name;
+    if (!absl::ConsumePrefix(&rest, BidPrefix(Purpose::kBackups))) continue;
+    if (ClusterId id; absl::SimpleHexAtoi(rest.substr(0, rest.find('-')), &id.value)) co_return id;
+  }
+  co_return fresh;
+}
+
+Task<Status> ClaimFor(Purpose purpose, ClusterId id, Store& store, Task<Status> claim) {
   const bool cluster = purpose == Purpose::kCluster;
   const std::string lock = fmt::format("{}claim", kProbePrefix);
   // Commands with the same purpose share it, so one that was killed does not hold up its next try.
@@ -80,7 +117,9 @@ Task<Status> ClaimFor(Purpose purpose, Store& store, Task<Status> claim) {
   }
   CO_RETURN_IF_ERROR(locked);
   const bool creates_replace = AbsenceIn(store) == Absence::kReported;
-  Task<Status> guarded = creates_replace ? ClaimAlone(store, std::move(claim)) : std::move(claim);
+  const std::string prefix = fmt::format("{}{:016x}-", BidPrefix(purpose), id.value);
+  Task<Status> guarded =
+      creates_replace ? ClaimAlone(store, prefix, std::move(claim)) : std::move(claim);
   const Status claimed = co_await guarded;
   // The store is no longer empty, and that keeps the others out from now on.
   if (claimed.ok() || claimed.Is(ErrorCode::kInvalid)) std::ignore = co_await store.Delete({lock});

@@ -200,7 +200,8 @@ Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Stor
   CO_RETURN_IF_ERROR(co_await CheckUnclaimed(store));
   CO_RETURN_IF_ERROR(co_await TryOutStore(store));
   identity.origin = OriginOf(source, at);
-  CO_RETURN_IF_ERROR(co_await ClaimFor(Purpose::kCluster, store, ClaimStore(store, identity)));
+  CO_RETURN_IF_ERROR(
+      co_await ClaimFor(Purpose::kCluster, identity.id, store, ClaimStore(store, identity)));
   OwnedStore owned(store, kIdentityName, identity.id);
   CO_RETURN_IF_ERROR(co_await SaveOrigin(owned, identity.id, *identity.origin));
 

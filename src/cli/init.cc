@@ -49,8 +49,8 @@ Task<Status> Init(Store& store, InitOptions options) {
   const Identity identity{
       .id = {Executor::Current().Random()}, .secret = NewSecret(), .no_old_peers = Done{}};
   const Settings& settings = options.settings;
-  const Status made =
-      co_await ClaimFor(Purpose::kCluster, store, InitCluster(store, identity, settings));
+  const Status made = co_await ClaimFor(Purpose::kCluster, identity.id, store,
+                                        InitCluster(store, identity, settings));
   if (made.Is(ErrorCode::kInvalid) && options.if_needed && (co_await load()).ok()) {
     co_return co_await KeepCluster(store, options.store.url);
   }

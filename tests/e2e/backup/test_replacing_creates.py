@@ -13,7 +13,8 @@ from backup.test_backup_races import (  # noqa: F401
     serve,
 )
 from harness import varve, wait_until
-from s3_proxy import running_proxy, strip_header
+from minio_server import BUCKET
+from s3_proxy import failure, running_proxy, strip_header
 
 # ruff: noqa: F811
 
@@ -95,3 +96,29 @@ def test_two_backups_leave_their_store_whole_while_drives_are_away(restored_valu
 @pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/two-backups-replace-a-root.md")
 def test_the_later_of_two_backups_is_kept_while_drives_are_away(restored_value):
     assert restored_value == b"quick"
+
+
+@pytest.mark.parametrize("after", ["/probes/bid-", "/backups/backup"])
+def test_a_first_backup_goes_on_from_one_that_lost_the_store(serve, proxy, tmp_path, after):
+    node, puts = serve(), []
+    node.call("PUT", "key", "value")
+
+    def fail_for_good(method, path):
+        if puts or (method, path) == ("PUT", f"/{BUCKET}{after}"):
+            return failure(503, "SlowDownWrite")
+        return puts.append(path) if method == "PUT" and after in path else None
+
+    proxy.intercept = fail_for_good
+    command = ("backup", "--node", node.address, "--to", BACKUPS)
+    assert varve(*command, check=False).returncode == 1
+    varve(*command, env=proxy.direct)
+    proxy.intercept = lambda *_: None
+    expect_restores(serve, node, tmp_path / "restored")
+
+
+def test_an_init_bids_again_after_a_failure(proxy):
+    failures = [failure(503, "SlowDownWrite")]
+    proxy.intercept = lambda _, path: failures.pop() if failures and "/bid-" in path else None
+    varve(*INIT)
+    assert not failures
+    varve("verify", "--store", BACKUPS)
