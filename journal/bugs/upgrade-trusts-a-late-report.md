@@ -2,7 +2,7 @@
 
 State: fixed for read errors and for an outage that has just begun. Open if MinIO gives no sign, where no fix can exist.
 
-Cost: on a MinIO with several drives, 2.3 s more to close a log of 0.2.0 or earlier, or to succeed a leader of 0.3.0 that did not hand over. Both wait while a drive keeps failing.
+Cost: on a MinIO with several drives, 2.3 s more to close a log of 0.2.0 or earlier, or to succeed 0.3.0, even after its handover or in a store that it only made. Both wait while a drive keeps failing.
 
 **Found by** a review of the wait for MinIO's drives.
 
@@ -13,7 +13,10 @@ Cost: on a MinIO with several drives, 2.3 s more to close a log of 0.2.0 or earl
 **Fix.** `DriveWatch`. MinIO also counts each drive's failed operations, and does not cache that count. It must now be the same before the miss and after it. And the miss must be a second one, with clean reports
 for over 2 s since the first. The same trial now loses nothing. A candidate waits before its claim, since rivals would take so long a silence after it for a death.
 
+The first fix spared the wait after a handover and in an empty log, as nothing seemed able to follow those. A tester of the fix hid the whole next epoch behind a proxy, and lost its write in 3 runs of 3.
+Now only latches spare the wait.
+
 **What is left.** A proxy may hide the report, or two outages that are too short to be reported may meet both misses. Every answer is then that of a sound store with a shorter log, which must be upgraded.
 Nor can this release change what a node of 0.3.0 does.
 
-**Test.** `test_an_upgrade_loses_no_hidden_record`, whose case with no sign is expected to fail.
+**Tests.** `test_an_upgrade_loses_no_hidden_epoch`, and `test_an_upgrade_loses_no_hidden_record`, whose case with no sign is expected to fail.

@@ -92,6 +92,9 @@ class Roots {
   // already names that checkpoint or a later one. Returns the root that stands.
   Task<Result<Root>> Publish(Root root);
 
+  // The newest that has been found so far.
+  const Root& known() const { return known_; }
+
   // When the store last answered a step of a search. One may take dozens, in a row.
   Instant answered_at() const { return answered_at_; }
 

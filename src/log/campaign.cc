@@ -57,9 +57,11 @@ Task<Status> Campaign::Claim() {
   // A campaign that has deposed nobody yet is given up at any sign of life, or any failure.
   stage_ = Stage::kLost;
   const LogPosition end = tailer_.next();
-  // Before the claim, since rivals would not wait so long after it. Nothing follows a handover.
-  if (NeedsLatches(store_) && end.epoch.number > 0 && !tailer_.last_latches() && !trusts_absence_ &&
-      !tailer_.tail().handover) {
+  // Before the claim, since rivals would not wait so long after it. Even a handover or an empty log
+  // may be followed by a whole epoch that is hidden.
+  const bool has_rounds =
+      tailer_.last_latches() || (end.epoch.number == 0 && !roots_.known().rounds.empty());
+  if (NeedsLatches(store_) && !has_rounds && !trusts_absence_) {
     CO_RETURN_IF_ERROR(co_await drives_.AwaitFreshReport());
   }
   // With latches, the tailer has just found no claim and the gate open, and a rival costs no
