@@ -15,30 +15,57 @@ constexpr Duration kReportLag = 2250ms;
 constexpr Duration kReportInterval = 1s;
 // A server of a pool can take 15 s to use a drive that another already reports as back.
 constexpr Duration kSecondPassDelay = 20s;
+// A drive that is full or read-only misses writes and is reported sound, so the passes never end.
+constexpr Duration kNewestInterval = 10s;
+constexpr Duration kFullPassInterval = 5min;
 // How often to ask a server that lists no drives, and to start over for one that keeps failing.
 constexpr Duration kSlowInterval = 60s;
 // MinIO drops what its queue of 100,000 heals cannot hold, so older objects are asked for slowly.
 constexpr size_t kNewest = 10'000;
 constexpr Duration kOlderPause = 50ms;
 
+// An upload that was cut short can fail every look, so a failure does not hold up the rest.
 Task<Status> AskForEach(Store& store, size_t most) {
   CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, co_await store.List("", "", Lane::kBulk));
   std::ranges::sort(objects, std::greater(), &ObjectInfo::modified);
-  for (size_t i = 0; i < std::min(most, objects.size()); ++i) {
+  objects.resize(std::min(most, objects.size()));
+  Status asked = kOk;
+  for (size_t i = 0, failed = 0; i < objects.size(); ++i) {
     if (i >= kNewest) co_await Sleep(kOlderPause);
-    // An upload that was cut short can fail every look, and must not hold up the rest.
-    std::ignore = co_await store.Exists(objects[i].name, Lane::kBulk);
+    const Result<bool> look = co_await store.Exists(objects[i].name, Lane::kBulk);
+    if (look.ok()) continue;
+    asked = MakeError(look.error().code, "{} of {} looks failed, the last at {}: {}", ++failed,
+                      objects.size(), objects[i].name, look.error().message);
   }
-  co_return kOk;
+  co_return asked;
 }
 
-Task<> HealAll(Store& store) {
-  std::ignore = co_await AskForEach(store, kNewest);
-  for (bool asked = false; !asked;) {
-    co_await Sleep(kSecondPassDelay);
-    asked = (co_await AskForEach(store, SIZE_MAX)).ok();
+void WarnIfFailed(const Status& pass) {
+  if (pass.ok()) return;
+  spdlog::warn("MinIO may not heal all that its drives have missed: {}", pass.error().message);
+}
+
+// Takes at most a tenth of the time, however large the store is.
+Task<> KeepHealingNewest(Store& store) {
+  for (;;) {
+    const Instant began = Now();
+    std::ignore = co_await AskForEach(store, kNewest);
+    co_await Sleep(std::max<Duration>(kNewestInterval, 9 * Elapsed(began, Now())));
   }
-  spdlog::info("MinIO has been asked to heal whatever its drives have missed");
+}
+
+Task<> KeepHealingAll(Store& store) {
+  for (Duration pause = kSecondPassDelay;;) {
+    co_await Sleep(pause);
+    const Instant began = Now();
+    const Status asked = co_await AskForEach(store, SIZE_MAX);
+    WarnIfFailed(asked);
+    if (asked.ok()) {
+      spdlog::info("MinIO has been asked to heal every object, in a pass that began {} s ago",
+                   (Elapsed(began, Now()) / 1s) + 1);
+    }
+    pause = asked.ok() ? kFullPassInterval : std::min(2 * pause, kFullPassInterval);
+  }
 }
 
 }  // namespace
@@ -75,7 +102,7 @@ Task<Status> DriveWatch::AwaitFreshReport() {
 
 Task<> HealNewest(Store& store) {
   const Result<DriveReport> report = co_await store.ReportDrives();
-  if (report.ok() && report->can_heal()) std::ignore = co_await AskForEach(store, kNewest);
+  if (report.ok() && report->can_heal()) WarnIfFailed(co_await AskForEach(store, kNewest));
 }
 
 Task<> HealAfterOutages(Store& store, std::function<bool()> leading) {
@@ -98,7 +125,8 @@ Task<> HealAfterOutages(Store& store, std::function<bool()> leading) {
     } else if (!pass || (pass->errors != report->errors && Now() >= pass->began + kSlowInterval)) {
       healing.Cancel();
       pass = {Now(), report->errors};
-      healing.Spawn(HealAll(store));
+      healing.Spawn(KeepHealingNewest(store));
+      healing.Spawn(KeepHealingAll(store));
     }
   }
 }

@@ -29,8 +29,8 @@ class DriveWatch {
 // only when it is asked for, once all have returned. This asks for the store's newest objects.
 Task<> HealNewest(Store& store);
 
-// Asks for every object, the newest first, after each outage of a drive. It does so too when this
-// node comes to lead, since nobody may have been watching.
+// While this node leads, keeps asking for every object, and more often for the newest. It starts
+// over after each outage of a drive that MinIO reports.
 Task<> HealAfterOutages(Store& store, std::function<bool()> leading);
 
 }  // namespace varve

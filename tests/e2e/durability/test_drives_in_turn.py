@@ -50,6 +50,12 @@ class Drives:
         return {os.path.relpath(path, top) for path, _, files in os.walk(top) if "xl.meta" in files}
 
     @contextlib.contextmanager
+    def read_only(self, drive):
+        self._run(f"mount --bind -o ro disk{drive} drive{drive}")
+        yield
+        self._run(f"umount --lazy drive{drive}")
+
+    @contextlib.contextmanager
     def away(self, *drives):
         for i in drives:
             self._run(f"umount --lazy drive{i}")
@@ -226,10 +232,14 @@ def test_no_write_is_lost_under_load_and_failovers(pool, start_cluster):
     varve("verify", "--store", STORE)
 
 
-def wait_for_healing(drives, folder):
+def wait_for_healing(drives, folder, **options):
     """Until the first drive has each object that the last has now, and keeps."""
     written = drives.objects(2, folder)
-    wait_until(lambda: written & drives.objects(2, folder) <= drives.objects(0, folder), "healing")
+    wait_until(
+        lambda: written & drives.objects(2, folder) <= drives.objects(0, folder),
+        "healing",
+        **options,
+    )
 
 
 @pytest.mark.parametrize("leader", ["stays", "is new"])
@@ -255,6 +265,18 @@ def test_a_leader_heals_what_a_drive_missed_so_that_another_can_go(
     newcomer = cluster.add_node()
     node.kill()
     assert wait_until(lambda: newcomer.call("MGET", *rows)) == list(rows.values())
+
+
+def test_a_leader_heals_a_drive_that_was_never_reported_away(pool, start_cluster):
+    drives = pool(3, parity=1)
+    node = start_cluster(1, store=STORE).leader()
+    wait_until(lambda: "asked to heal" in node.log(), "the new leader's passes", timeout=180)
+    with drives.read_only(0):
+        for key in range(10):
+            wait_until(lambda key=key: node.call("PUT", key, os.urandom(300_000)))
+        time.sleep(NOTICE_SECONDS)  # MinIO tries once more by itself.
+        assert drives.objects(2, "db/blobs") - drives.objects(0, "db/blobs")
+    wait_for_healing(drives, "db/blobs", timeout=400)
 
 
 def test_a_backup_heals_what_a_drive_missed_of_the_last(pool, start_cluster, tmp_path):
