@@ -9,6 +9,7 @@ Cost: a listing and about 20 gets for each `verify`
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | A store without its latches passed, though nobody could lead. | A mark that could not be read counted as not raised. | It reads the mark at the log's end, and the gate and rounds unless a candidate has begun on them. |
+| So did one that nobody had yet led, as a tester of that fix found. | Its rounds are named in root 1, and not in the log. | It reads those, or only the last round if a candidate has begun. |
 | A damaged anchor passed. A sound store whose highest root was out of date was called damaged, and its rows went unchecked. | It started from the highest root. | It checks each anchor, and starts where a node does. |
 | One missing record hid all other damage. | A miss there is `UNAVAILABLE`, which threw the report away. | It names the record and goes on. Damage is printed whatever ends the run. |
 

@@ -245,23 +245,41 @@ class Verifier {
   // deletes them, so their absence may also mean that the store has lost its start.
   Task<Status> CheckLatches(const Tailer& tailer) {
     const std::optional<Latches> latches = tailer.last_latches();
+    if (tailer.next().epoch.number == 0) co_return co_await CheckFirstRounds(tailer);
     if (!latches) co_return kOk;
-    std::vector<Latch> needed = {latches->marks.front()};
+    CO_RETURN_IF_ERROR(co_await CheckLatch(latches->marks.front()));
     // CheckEpochs has reported a bad start. A candidate that was cut short may have destroyed a
     // latch that it was raising, which does no harm.
     const Result<Record> start = co_await LoadStart(store_, cluster_, tailer.next().epoch.number);
     if (start.ok() && start->latches && tailer.tail().last_claim <= start->position.epoch.number) {
-      needed.push_back(latches->gate);
-      for (const auto& [turnstile, pledge] : start->latches->rounds) {
-        needed.insert(needed.end(), {turnstile, pledge});
-      }
-    }
-    for (const Latch latch : needed) {
-      const std::string name = LatchName(latch);
-      const Result<Bytes> object = co_await store_.Get(name, {.changes = true});
-      CO_RETURN_IF_ERROR(NoteNumber(name, object));
+      CO_RETURN_IF_ERROR(co_await CheckLatch(latches->gate));
+      CO_RETURN_IF_ERROR(co_await CheckRounds(start->latches->rounds));
     }
     co_return kOk;
+  }
+
+  Task<Status> CheckFirstRounds(const Tailer& tailer) {
+    if (!NeedsLatches(store_)) co_return kOk;
+    const Result<Root> first = co_await LoadRoot(store_, cluster_, 1);
+    if (!first.ok()) co_return report_.Note(RootName(1), first.error());
+    std::vector<Round> rounds = first->rounds;
+    // Candidates may have spent the others.
+    if (tailer.tail().last_claim > 0 && !rounds.empty()) rounds = {rounds.back()};
+    co_return co_await CheckRounds(std::move(rounds));
+  }
+
+  Task<Status> CheckRounds(std::vector<Round> rounds) {
+    for (const Round& round : rounds) {
+      CO_RETURN_IF_ERROR(co_await CheckLatch(round.turnstile));
+      CO_RETURN_IF_ERROR(co_await CheckLatch(round.pledge));
+    }
+    co_return kOk;
+  }
+
+  Task<Status> CheckLatch(Latch latch) {
+    const std::string name = LatchName(latch);
+    const Result<Bytes> object = co_await store_.Get(name, {.changes = true});
+    co_return NoteNumber(name, object);
   }
 
   // For a claim or a latch.

@@ -56,6 +56,16 @@ def test_the_latches_that_a_successor_needs_are_missed(stopped):
     assert sum("latches/" in problem for problem in problems()) == 18  # Gate, mark and rounds.
 
 
+def test_the_latches_that_the_first_leader_needs_are_missed(folder, start_cluster):
+    varve("verify", "--store", STORE)
+    shutil.rmtree(folder / "latches")
+    assert sum("latches/" in problem for problem in problems()) == 16
+    node = start_cluster(0, store=STORE).add_node(wait=False)
+    wait_until(lambda: "has claimed epoch" in node.log(), "a claim")
+    node.kill()
+    assert any("latches/" in problem for problem in problems())
+
+
 def test_a_missing_record_hides_no_other_damage(folder, start_cluster):
     node = start_cluster(1, store=STORE).leader()
     wait_until(lambda: node.call("CHECKPOINT"))
