@@ -201,6 +201,9 @@ bool WallReadings::Settle(Timestamp dated_ts, Calendar& calendar) {
   inherited_.clear();
   // The batch that reaches `dated_ts` shows that no later one was acknowledged before its date.
   for (; !unsettled_.empty() && dated_ts_ < dated_ts; unsettled_.pop_front()) {
+    // At a handover, the store has had no chance to object to a leap before an unconfirmed batch.
+    const bool is_unconfirmed = unconfirmed_.size() >= unsettled_.size();
+    unsettled_.front().disputed |= is_unconfirmed && leapt_at_ != kLongAgo;
     changed |= calendar.Add(unsettled_.front());
     dated_ts_ = unsettled_.front().last;
   }

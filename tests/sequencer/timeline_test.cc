@@ -228,6 +228,15 @@ TEST(WallReadings, GiveNoEarlyDateIfASlowClockIsSetRightDuringTheFirstBatch) {
   EXPECT_GT(calendar.lines.at(0).DateOf(kStart), kStart - kClockGrain);
 }
 
+TEST(WallReadings, DisputeALeapThatTheStoreHasNotCheckedByTheHandover) {
+  const WallReading now{kStart, Instant{} + 1h};
+  WallReadings readings({}, now);
+  readings.Close(kStart, kStart + 1us, {kStart + 6s, now.at});
+  Calendar calendar;
+  ASSERT_TRUE(readings.Settle(kStart, calendar));
+  EXPECT_TRUE(calendar.lines.at(0).disputed);
+}
+
 // The commit follows a pause of 20 s, in which its leader's clock may have gained 1%.
 TEST(Dater, AllowsForDriftBeforeAnInheritedBatch) {
   Timeline timeline{.spans = {{.until = kStart}}};
