@@ -26,4 +26,18 @@ class ExitDeadline {
   std::thread watcher_;
 };
 
+// Ends the process if SIGINT or SIGTERM waits a few seconds for the thread that takes signals,
+// which also opens the store and the cache directory. Create it after StopSignals.
+class SignalDeadline {
+ public:
+  SignalDeadline();
+  SignalDeadline(const SignalDeadline&) = delete;
+  SignalDeadline& operator=(const SignalDeadline&) = delete;
+  ~SignalDeadline() { over_.set_value(); }
+
+ private:
+  std::promise<void> over_;
+  std::jthread watcher_;
+};
+
 }  // namespace varve

@@ -26,6 +26,8 @@ constexpr int kCompactionNiceness = 10;
 // Compression is three quarters of their work.
 constexpr size_t kCompressors = 4;
 
+// For about a second after it has lost drives, MinIO says that it has no such bucket.
+constexpr Duration kBucketPatience = 3s;
 constexpr Duration kDrainPatience = 5s;
 constexpr Duration kStuckAfter = 5s;
 constexpr Duration kCaughtUpLag = 1s;
@@ -94,6 +96,18 @@ NodeProcess::NodeProcess(ServeOptions options)
   }
 }
 
+Error NodeProcess::JudgeRefusal(const Error& error, bool has_worked) {
+  const Refusal refusal = store_->TakeRefusal();
+  if (refusal == Refusal::kBucket && AbsenceIn(*store_) == Absence::kReported) {
+    if (!bucket_missed_at_) bucket_missed_at_ = Now();
+    if (has_worked || Now() < *bucket_missed_at_ + kBucketPatience) {
+      return {ErrorCode::kNotFound, error.message};
+    }
+  }
+  if (refusal == Refusal::kNone || has_worked) return error;
+  return {ErrorCode::kInvalid, error.message};
+}
+
 Task<Result<Identity>> NodeProcess::CheckStore() {
   // A node that has never served may have been given the wrong store, and must say so.
   const bool has_served = ConfirmedNote::IsIn(options_.cache.directory);
@@ -111,14 +125,12 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
   if (identity.Is(ErrorCode::kInvalid) && co_await IsHalfMadeOrEmptied(*store_)) {
     co_return Error{ErrorCode::kUnavailable, identity.error().message};
   }
-  // A refusal is a wrong setting, which a service does not try again, only if they never worked.
-  if (!identity.ok() && !has_served) {
-    co_return BlameSettings(*store_, identity);
-  }
+  if (identity.Is(ErrorCode::kUnavailable)) co_return JudgeRefusal(identity.error(), has_served);
   CO_RETURN_IF_ERROR(identity);
-  if (!outwaits_misses) CO_RETURN_IF_ERROR(co_await AwaitFirstRoot(*store_));
-  const Status tried = co_await TryOutClusterStore(*store_);
+  Status tried = outwaits_misses ? kOk : co_await AwaitFirstRoot(*store_);
+  if (tried.ok()) tried = co_await TryOutClusterStore(*store_);
   tried_out_ = tried.ok();
+  if (tried.Is(ErrorCode::kUnavailable)) co_return JudgeRefusal(tried.error(), /*has_worked=*/true);
   std::ignore = store_->TakeRefusal();
   // Only a running node can make room. The store passed a trial when its cluster was made.
   if (tried.Is(ErrorCode::kFull)) {
@@ -211,7 +223,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   });
   ServerOptions server = options_.server;
   server.cut_off_from_store = [this] { return reach_.cut_off(); };
-  CO_ASSIGN_OR_RETURN(server.origin, co_await OutwaitOutage<std::optional<Origin>>(*store_, [&] {
+  CO_ASSIGN_OR_RETURN(server.origin, co_await OutwaitMisses<std::optional<Origin>>(*store_, [&] {
                         return LoadOrigin(*store_, identity.id);
                       }));
   if (!server.origin) server.origin = identity.origin;

@@ -50,6 +50,9 @@ class NodeProcess {
   std::vector<Member> Members() const;
 
  private:
+  // Turns the store's failure into kNotFound if the node should ask again, and into kInvalid, which
+  // a service does not try again, if the store refuses settings that have never worked.
+  Error JudgeRefusal(const Error& error, bool has_worked);
   Task<Result<Identity>> CheckStore();
   // The transport keeps what this gives alive.
   Task<OldPeers*> OpenTransport(Identity identity, std::unique_ptr<Listener> listener);
@@ -78,6 +81,7 @@ class NodeProcess {
   std::unique_ptr<Ledger> ledger_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<Server> server_;
+  std::optional<Instant> bucket_missed_at_;
   bool tried_out_ = false;
   mutable bool has_indexes_ = false;  // Those of later checkpoints load as they are picked up.
   bool draining_ = false;

@@ -96,6 +96,7 @@ Task<Status> Serve(ServeOptions options) {
   options.server.max_connections = FitConnections(options.server.max_connections, options.threads);
 
   StopSignals signals;
+  const SignalDeadline signal_deadline;
   std::optional<ExitDeadline> deadline;
   NodeProcess process(options);
   const StatusPort status_port(process, std::move(ports.http), {options.server.password, page_tls});

@@ -57,9 +57,9 @@ Task<Status> TryOutClusterStore(Store& store, TrialOptions trial) {
   const Status tried = co_await TryOutStore(store, trial);
   if (!tried.Is(ErrorCode::kInvalid)) co_return tried;
   const bool was_away =
-      co_await lacked_id || co_await LacksId(store) || store.TakeRefusal() == Refusal::kPlace;
+      co_await lacked_id || co_await LacksId(store) || store.TakeRefusal() == Refusal::kBucket;
   if (!was_away) co_return tried;
-  co_return MakeError(ErrorCode::kUnavailable,
+  co_return MakeError(ErrorCode::kNotFound,
                       "the store's bucket or its id went missing during its trial, as when a drive "
                       "is away");
 }

@@ -8,7 +8,7 @@
 namespace varve {
 
 // TryOutStore for a store that holds a cluster. While MinIO's drive comes and goes, racing creates
-// can each win on a different disk. If there is a sign of that, it fails with kUnavailable.
+// can each win on a different disk. If there is a sign of that, it fails with kNotFound.
 Task<Status> TryOutClusterStore(Store& store, TrialOptions trial = {});
 
 // Keeps trying out the store under a running node, and has it heal. It ends only when the node

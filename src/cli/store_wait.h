@@ -69,12 +69,12 @@ Task<Result<T>> OutwaitOutage(Store& store, Attempt attempt,
 }
 
 // The same for a store that is known to hold this node's cluster. If it can miss an object that it
-// has, it is waited for until it refuses the node (O6).
+// has, it is waited for until it refuses the node's key or region (O6).
 template <typename T, typename Attempt>
 Task<Result<T>> OutwaitMisses(Store& store, Attempt attempt) {
   return OutwaitOutage<T>(store, std::move(attempt), [&store](const Error& error) {
     return (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kNotFound) &&
-           AbsenceIn(store) == Absence::kReported && store.TakeRefusal() == Refusal::kNone;
+           AbsenceIn(store) == Absence::kReported && store.TakeRefusal() <= Refusal::kBucket;
   });
 }
 

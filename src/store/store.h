@@ -46,8 +46,9 @@ enum class Copies : uint8_t { kOne, kSeveral };
 // What a store has found wrong with the settings that a request was made with.
 enum class Refusal : uint8_t {
   kNone,
-  kPlace,  // The bucket or the region.
-  kKey,    // It is wrong, has expired, or lacks a permission.
+  kBucket,  // It is missing. MinIO also says so just after it has lost drives.
+  kRegion,
+  kKey,  // It is wrong, has expired, or lacks a permission.
 };
 
 // The names that sort after `after`, up to and including `last` if that is given.

@@ -137,7 +137,8 @@ Refusal S3Answer::refusal() const {
       IsOneOf(code, {"InvalidAccessKeyId", "SignatureDoesNotMatch", "AccessDenied"})) {
     return Refusal::kKey;
   }
-  return BucketIsMissing(code) || RegionIsWrong(code) ? Refusal::kPlace : Refusal::kNone;
+  if (RegionIsWrong(code)) return Refusal::kRegion;
+  return BucketIsMissing(code) ? Refusal::kBucket : Refusal::kNone;
 }
 
 ServerKind S3Answer::server_kind() const {

@@ -7,6 +7,7 @@
 #include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -32,6 +33,8 @@ int openat(int directory, const char* name, int flags, ...) {
   va_end(rest);
   return (int)syscall(SYS_openat, ready(directory), name, flags, mode);
 }
+
+int fstatfs(int fd, struct statfs* info) { return (int)syscall(SYS_fstatfs, ready(fd), info); }
 
 int flock(int fd, int operation) { return (int)syscall(SYS_flock, ready(fd), operation); }
 

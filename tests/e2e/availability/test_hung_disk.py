@@ -1,5 +1,6 @@
 """A cache disk that hangs is a miss, and no disk that hangs keeps a node from exiting."""
 
+import contextlib
 import os
 import subprocess
 from pathlib import Path
@@ -91,12 +92,35 @@ def test_a_node_stops_and_starts(start_cluster, monkeypatch):
     wait_until_the_disk_is_read(node, values)
 
 
-def test_a_node_exits_though_its_store_hangs(start_cluster, tmp_path, monkeypatch):
+@pytest.fixture
+def node_on_a_volume(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("TSAN_OPTIONS", "report_thread_leaks=0", prepend=":")
     store = tmp_path / "volume" / "units"  # The library hangs only folders of this name.
     varve("init", "--store", store)
-    node = start_cluster(nodes=1, store=store).leader()
+    return start_cluster(nodes=1, store=store).leader()
+
+
+def test_a_node_exits_though_its_store_hangs(node_on_a_volume, tmp_path):
+    node = node_on_a_volume
     (tmp_path / "volume.hung").touch()
     with pytest.raises(redis.ResponseError):
         node.call("SET", "k", "v")
     node.interrupt()
+
+
+def has_open(node, directory):
+    descriptors = Path(f"/proc/{node.process.pid}/fd").iterdir()
+    with contextlib.suppress(FileNotFoundError):
+        return any(descriptor.samefile(directory) for descriptor in descriptors)
+    return False
+
+
+@pytest.mark.parametrize("end", ["stop", "interrupt"])
+def test_a_node_exits_though_its_store_hangs_as_it_is_opened(node_on_a_volume, tmp_path, end):
+    node = node_on_a_volume
+    node.kill()
+    (tmp_path / "volume.hung").touch()
+    node.start(wait=False)
+    wait_until(lambda: has_open(node, node.options["store"]), "the node to open its store")
+    getattr(node, end)()
+    assert "exiting without a thread that is stuck" in node.log()

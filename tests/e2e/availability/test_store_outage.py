@@ -96,7 +96,6 @@ def test_init_waits_only_when_told_to(url, bring_up, tmp_path):
     [
         ({"AWS_SECRET_ACCESS_KEY": "mistaken"}, "the secret key is wrong"),
         ({"AWS_ACCESS_KEY_ID": "mistaken"}, "the access key is unknown"),
-        ({"VARVE_STORE": "s3://no-such-bucket/varve"}, "there is no bucket"),
         ({}, "holds no cluster"),
     ],
 )

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import shutil
 import threading
 import time
 
@@ -116,32 +117,59 @@ def test_a_locked_slot_does_not_hold_up_a_failover(proxied_store, proxy, start_c
 
 
 @pytest.fixture
-def restart_behind(proxied_store, start_cluster):
-    """Starts a node that has run before, with this intercept. Gives its exit code."""
+def stopped_node(proxied_store, start_cluster):
     node = start_cluster(1, store=proxied_store).leader()
+    node.call("PUT", "key", "value")
     wait_until((node.cache_dir / "confirmed").exists, "the note")
+    node.stop()
+    return node
+
+
+@contextlib.contextmanager
+def started_behind(node, intercept):
+    # A proxy of its own, which no late request of the killed process can reach.
+    with running_proxy() as proxy:
+        proxy.intercept = intercept
+        node.start(wait=False)
+        yield proxy
+
+
+def expect_to_serve(node):
+    node.wait_until_ready()
+    assert wait_until(lambda: node.call("GET", "key")) == b"value"
     node.kill()
 
-    def restart(intercept):
-        # A proxy of its own, which no late request of the killed process can reach.
-        with running_proxy() as proxy:
-            proxy.intercept = intercept
-            node.start(wait=False)
-            return node.wait_for_exit()
 
-    return restart
+def expect_to_outwait(node, intercept, cause):
+    def waits():
+        assert node.process.poll() is None, node.log()
+        return any("waiting for" in line and cause in line for line in node.log().splitlines())
+
+    with started_behind(node, intercept) as proxy:
+        wait_until(waits, "the warning")
+        proxy.intercept = lambda *_: None
+        expect_to_serve(node)
 
 
-@pytest.mark.parametrize("step", ["list-type", "/origin", "/manifests/"])
-def test_a_bucket_that_goes_during_a_start_is_no_wrong_setting(restart_behind, step):
+@pytest.mark.parametrize("step", ["/cluster", "list-type", "/origin", "/manifests/"])
+def test_a_bucket_that_goes_during_a_start_is_waited_for(stopped_node, step):
     def intercept(_, path):
         return failure(404, "NoSuchBucket") if step in path else None
 
-    assert restart_behind(intercept) == 1
+    expect_to_outwait(stopped_node, intercept, "there is no bucket")
 
 
-@pytest.mark.parametrize(("sign", "code"), [("NoSuchKey", 1), ("NoSuchBucket", 1), (None, 2)])
-def test_a_drive_that_goes_during_the_trial_does_not_condemn_the_store(restart_behind, sign, code):
+def test_a_new_node_asks_again_before_it_blames_its_bucket(stopped_node):
+    def intercept(*_):
+        return None if "there is no bucket" in stopped_node.log() else failure(404, "NoSuchBucket")
+
+    shutil.rmtree(stopped_node.cache_dir)
+    with started_behind(stopped_node, intercept):
+        expect_to_serve(stopped_node)
+
+
+@pytest.mark.parametrize("sign", ["NoSuchKey", "NoSuchBucket"])
+def test_a_drive_that_goes_during_the_trial_does_not_condemn_the_store(stopped_node, sign):
     """Creates that land in the bare mount point all succeed."""
     away = threading.Event()
 
@@ -149,9 +177,14 @@ def test_a_drive_that_goes_during_the_trial_does_not_condemn_the_store(restart_b
         if method == "PUT":
             away.set()
             return 200, b""
-        return failure(404, sign) if sign and away.is_set() and path.endswith("/cluster") else None
+        return failure(404, sign) if away.is_set() and path.endswith("/cluster") else None
 
-    assert restart_behind(intercept) == code
+    expect_to_outwait(stopped_node, intercept, "went missing during its trial")
+
+
+def test_a_trial_that_fails_with_no_sign_of_an_absent_drive_condemns_the_store(stopped_node):
+    with started_behind(stopped_node, lambda method, _: (200, b"") if method == "PUT" else None):
+        assert stopped_node.wait_for_exit() == 2
 
 
 def test_a_node_starts_on_a_full_cache_disk_and_uses_it_later(tmp_path, start_cluster):
