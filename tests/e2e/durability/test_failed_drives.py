@@ -50,7 +50,7 @@ def test_an_acknowledged_record_on_too_few_drives_is_explained_and_awaited(
             records.append(path)
 
     proxy.intercept = note
-    node.call("PUT", "key", "value")
+    wait_until(lambda: node.call("PUT", "key", "value"), "a write")
     node.kill()
     proxy.intercept = lambda _, path: failure(503, "SlowDownRead") if path in records else None
     node.start(wait=False)
@@ -66,7 +66,7 @@ def test_a_record_on_too_few_drives_does_not_hold_up_a_failover(stuck_node):
 
 def test_a_minio_that_takes_under_a_second_is_served(proxied_store, proxy, start_cluster):
     node = start_cluster(1, store=proxied_store).leader()
-    node.call("PUT", "key", "value")
+    wait_until(lambda: node.call("PUT", "key", "value"), "a write")
     records = set()
 
     def delay(method, path):
@@ -119,7 +119,7 @@ def test_a_locked_slot_does_not_hold_up_a_failover(proxied_store, proxy, start_c
 @pytest.fixture
 def stopped_node(proxied_store, start_cluster):
     node = start_cluster(1, store=proxied_store).leader()
-    node.call("PUT", "key", "value")
+    wait_until(lambda: node.call("PUT", "key", "value"), "a write")
     wait_until((node.cache_dir / "confirmed").exists, "the note")
     node.stop()
     return node
