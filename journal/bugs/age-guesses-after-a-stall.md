@@ -1,6 +1,6 @@
 # An age showed a late write, once it had tired of waiting
 
-State: fixed before its release
+State: partly fixed
 
 Cost: in a stall of the log, an age that falls in its last second waits for the next batch, even on a trusted clock
 
@@ -13,3 +13,7 @@ Cost: in a stall of the log, an age that falls in its last second waits for the 
 **Fix.** It waits for a batch that was closed after the doubt arose, and gets `LAGGING` if none comes.
 
 **Tests.** That one, and `ExactDates.LeaveALateWriteOutOfAnAgeThatWaitedThroughTheStall`.
+
+**What is left.** A model-made test of this fix tried two stalls within a second or so. The leader logs only the first late confirmation at once, and the reader takes that for word of both.
+So for about a second after the later stall, an age can show its write too soon. To wait until the write is dated would refuse ages on a slow store, where every batch is late. That was not built.
+`ExactDates.OpenBugShowALateWriteInAnAgeIfAnotherStallCameJustBefore` shows it.

@@ -12,4 +12,4 @@ Cost: if a leader's clock has ever leapt, dates beside its last batches can get 
 
 **Fix.** After a leap, such a batch counts as disputed.
 
-**Tests.** `WallReadings.DisputeALeapThatTheStoreHasNotCheckedByTheHandover` and `DisputedDates.GoByNoLeapThatCameJustBeforeAHandover`.
+**Test.** `WallReadings.DisputeALeapThatTheStoreHasNotCheckedByTheHandover`. A scenario with ten such handovers passed without the fix, and was dropped.

@@ -78,24 +78,6 @@ TEST_F(DisputedDates, StayDisputedThroughAPauseAndAHandover) {
   EXPECT_FALSE(leader.view()->leading);
 }
 
-TEST_F(DisputedDates, GoByNoLeapThatCameJustBeforeAHandover) {
-  AddNodes(2);
-  cluster_.store().conditions().least_latency = 80ms;
-  cluster_.store().conditions().most_latency = 90ms;
-  for (Duration phase = 0ms; phase < 500ms; phase += 50ms) {
-    TestNode& leader = cluster_.leader();
-    cluster_.RunFor(10s + phase);
-    leader.StepWallClock(6s);
-    const std::string value = std::to_string(phase / 1ms);
-    leader.SubmitAsync(Write(OpKind::kPut, "k", value));
-    cluster_.RunFor(20ms);
-    ASSERT_EQ(Outcome(leader.Submit(HandOver{})), "OK");
-    states_.emplace_back(TrueDate(), value);
-    leader.StepWallClock(-6s);
-  }
-  EXPECT_THAT(Answers(), ExactOrRefused());
-}
-
 TEST_F(DisputedDates, LackNoWriteAfterAFreezeInWhichAFastClockWasSetRight) {
   TestNode& node = AddNodes(1, {.drift_ppm = -10'000});
   for (const Duration freeze : {3600ms, 600ms}) {
