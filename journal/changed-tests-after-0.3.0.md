@@ -61,3 +61,38 @@ A model that wrote none of them read the changes from `a907fd1e` to `54f4a5e4`. 
 | `test_every_form_of_when_reads_its_moment` takes the true time | Slightly looser | It checks the promise exactly, but allows 10 ms where it allowed the gap between two writes. It would seldom notice a client that dropped a date's microseconds. |
 
 Another model judged the last two rows. The first six were then mended as advised. The test of steady pipelines is unchanged, but runs beside the fault runs, before CI loads the machine. Nobody measured why it failed under load.
+
+## With disputed dates, healing and drains
+
+A model that wrote none of them read the changes after `44dec33f`.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `CheckDates`, and the audit's `dates-are-right` | Stricter | A wrong clock excused seconds. It now excuses only its own error, if the store can hide that, and nothing in the audit. |
+| The audit allows `ERR` for 2.5 s after a wrong clock begins to lead, and while such a leader is flooded | **Looser,** with the fix | Those dates were guessed, and are now refused. No wrong answer is excused. |
+| `date_gives_an_earlier_state` picks its read by `sure` | As strict | The forgery is the same. |
+| `CheckAge` counts a step between the answer and the connection's past | The old rule was wrong | It looked for steps by true time, which a freeze moves. It allows only what the clock really gained, and the bounds in true time are unchanged. |
+| A leader's full queue is an excuse from its start until the next | The old rule was wrong | A claim that never starts does not end a leader's verdicts. The queue must still be full, and a claim alone no longer begins the excuse. |
+| `LastingPartition` allows no time for a large state; a ledger's entry of 0.3.0 proves no death | Stricter | Each removes a kindness. |
+| Two tests of `Restarts` allow `ERR` near writes | Looser, and **narrowed** | They gave up more than the product does. One again demands 1.5 s more of dates. On an exact store, the other spares only the write's own moment. |
+| `AFastFirstNodeDoesNotMoveTheClock` and `ColdStarts` read over 1 s after the write | Looser, with the fix | The old dates were tried, and get `ERR`. The first test **again reads** its old date, which must be right or refused. |
+| `test_clocks.py` waits until dates are served | Slightly looser | It checks the same answers. Only the scenarios bound the wait. |
+| `timeline_test.cc` and `DateSettling` follow the removal of `Timeline::AtDate` | Stricter | The story has no slack for the store's spread, and every date of an old format must be refused. |
+| A drain that runs out of time may give its last write `UNKNOWN` | The old test was wrong | It needed a verdict within 1 s on any machine. Only one write may lack it, after 4.8 s, and none may go unanswered. It would not notice a drain that always ended so. |
+| The test of a drain's slow write | Stricter | It awaits a later write before it looks, and an acknowledged one must be there. |
+| `verify` of a shortened log may name a missing mark | As strict | It must still exit with 1, and it passed the same latches just before. A leader does delete a mark that it sent twice. The failure that led to this was not captured. |
+| A start outwaits a missing bucket, and no longer ends "at once" | The old tests relied on the bug | The node must now serve its data afterwards. `test_a_wrong_bucket_or_key_is_a_wrong_setting` still demands code 2 for a mistyped name. |
+| An authority is replaced on both nodes; a pin's loop stands still until it can have lapsed | The old tests relied on bugs | The assertions are the same. |
+| A call is stopped at each line, in place of one lock that is held at a fork | Stricter | That lock is gone, and the only one left has a test of its own. |
+| `import` of an empty export is no longer expected to fail | Stricter, with a gap | It tries a pipe. An empty file still passes, and has no test. |
+| The restore's 14 MiB as 224 values; signals in a child; `F_SETSIG`; the stand-in's `WITHDEADLINE`; helpers that moved | As strict | Every assertion remains. |
+| Other expected failures became ordinary tests; more mount points, steps of a roll and calls that hang; one sleep less before a date | Stricter | None lost a fault or a limit. |
+
+The new tests were read for ways to fail on a busy machine. Most were also run under TSan and on MinIO, twelve at a time on two cores. The first two of these were seen to fail.
+
+| Test | Fault | Mend |
+| --- | --- | --- |
+| `test_a_slow_init_replaces_no_cluster` | The held `init` gives up after 28 s, and its rival needed 23 s even under a light load. It failed in both loaded runs. | It waits for the rival's second bid. A killed `init` now shows the message. Both fail on 0.3.0. |
+| The audit's `dates-are-served` | With `overload` just after `wrong_clock`, it broke 141 times. A narrow link delays the probes by which a leader corrects its clock. | The excuse for a flood, above. The reviewer wrote it, and the author of the fix took it up. |
+| Two tests of drains | They did not wait for SIGSTOP to take effect. | They do. |
+| `test_failed_drives.py` | A passing refusal of the write that sets up a test would fail it. | That write, before any fault, is retried in one fixture and two older tests. |

@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -203,15 +202,15 @@ def test_a_drain_lets_no_slow_write_commit_unanswered(start_cluster, connect):
     with ThreadPoolExecutor(1) as pool:
         stopped = pool.submit(node.stop)
         time.sleep(3)
-        leader.process.send_signal(signal.SIGSTOP)
+        leader.pause()
         db.send(frames([("INCR", "count")]))
         time.sleep(2.5)
-        leader.process.send_signal(signal.SIGCONT)
+        leader.resume()
         reply = None
         with contextlib.suppress(ConnectionError):
             reply = db.read()
         stopped.result()
-    leader.call("SET", "later", "than any write of that node")
+    wait_until(lambda: leader.call("SET", "later", "than any write of that node"))
     if getattr(reply, "word", None) != "UNKNOWN":
         assert (reply == 1) == (leader.call("GET", "count") is not None)
 
@@ -221,11 +220,11 @@ def test_a_drain_lets_no_earlier_large_write_commit_unanswered(start_cluster, co
     leader, node = cluster.nodes[0], cluster.add_node(never_lead=True)
     db, reply = connect(node), None
     assert db("SET", "small", 1) == "OK"
-    leader.process.send_signal(signal.SIGSTOP)
+    leader.pause()
     db.send(frames([("SET", "large", bytes(12 << 20))]))
     time.sleep(0.5)
     node.stop()
-    leader.process.send_signal(signal.SIGCONT)
+    leader.resume()
     with contextlib.suppress(ConnectionError):
         reply = db.read()
     wait_until(lambda: leader.call("SET", "later", "than any write of that node"))
