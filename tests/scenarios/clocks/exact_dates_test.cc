@@ -128,18 +128,20 @@ TEST_F(ExactDates, LeaveALateWriteOutOfAnAgeThatWaitedThroughTheStall) {
   }
 }
 
-TEST_F(ExactDates, OpenBugShowALateWriteInAnAgeIfAnotherStallCameJustBefore) {
+TEST_F(ExactDates, OpenBugShowALateWriteInAnAgeAfterAShortStallOrASecondOne) {
   TestNode& node = AddNodes(1);
   cluster_.Set("checkpoint-interval", 1h);
-  std::set<std::string> found;
-  for (Duration gap = 20ms; gap < 1s; gap += 100ms, cluster_.RunFor(5s)) {
-    LandLate(700ms, [] {}, Fate::kHold, gap);
-    const Timestamp date = LandLate(4s, [] {}, Fate::kHold, 0s) - 1800ms;
-    for (int i = 0; i < 50; ++i, cluster_.RunFor(20ms)) {
-      found.insert(node.Get("k", When::Ago(TrueDate() - date)));
+  for (const auto& [first, second] : {std::pair{700ms, 4000ms}, {20ms, 1100ms}}) {
+    std::set<std::string> found;
+    for (Duration gap = 20ms; gap < 1s; gap += 100ms, cluster_.RunFor(5s)) {
+      LandLate(first, [] {}, Fate::kHold, gap);
+      const Timestamp date = LandLate(second, [] {}, Fate::kHold, 0s) - second / 2 + 200ms;
+      for (int i = 0; i < 50; ++i, cluster_.RunFor(20ms)) {
+        found.insert(node.Get("k", When::Ago(TrueDate() - date)));
+      }
     }
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, Each("old")), "new");
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, Each("old")), "new");
 }
 
 TEST_F(ExactDates, OpenBugShowAWriteThatLandedSoonAfter) {
