@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/base/manual_executor.h"
@@ -108,6 +109,14 @@ TEST_F(ReadBudgetTest, SmallerReadsDoNotWaitBehindLargeOnes) {
   executor_.RunAll();
   EXPECT_LE(modest.ended, Instant{} + 2s);
   EXPECT_EQ(small.ended, Instant{} + 1s);
+}
+
+TEST_F(ReadBudgetTest, OpenBugKeepsTheLastOfACrowdWaitingForHalfAMinute) {
+  for (int i = 0; i < 30; ++i) Begin({.bytes = 10 * kMiB});
+  executor_.RunAll();
+  const Read& last = reads_.back();
+  EXPECT_TRUE(Served(last));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(last.ended, Instant{} + 4s + 10 * 500ms), "last.ended");
 }
 
 TEST_F(ReadBudgetTest, ReadWhoseReplyCannotFitIsRefused) {

@@ -76,6 +76,12 @@ TEST_F(ServedRestore, OpenBugAnswersForItsLostTimeIfTheBackupWasEmpty) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "TOOOLD"), std::string(kAbsent));
 }
 
+// A store that was never restored, and took no write for a while, holds the same objects.
+TEST_F(ServedRestore, OpenBugIsSuspectedOfAStoreThatWasOnlyQuiet) {
+  const std::string found = Upgrade(kBackup + 1min).Get("k", kBackup + 5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "restored"), "TOOOLD");
+}
+
 TEST_F(ServedRestore, SoonHasAHorizonThatCanBeRead) {
   TestNode& node = Upgrade(kBackup + 1min);
   cluster_.Cycle();

@@ -145,6 +145,16 @@ TEST(Migration, RefusesALogThatHasLostOrDamagedAnyConfirmedRecord) {
   }
 }
 
+TEST(Migration, OpenBugServesNothingFromBeforeTheDamage) {
+  OldCluster cluster;
+  cluster.Append("a");
+  cluster.store().FlipBit(RecordName(cluster.Append("b")), 20);
+  cluster.Append("c");
+  const TestNode& node = cluster.StartNode();
+  cluster.RunFor(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.serving()), "serving");
+}
+
 TEST(Migration, RefusesALogThatEndsBeforeItsRootSays) {
   OldCluster cluster;
   cluster.WriteCheckpoint();

@@ -1,4 +1,6 @@
 // Nodes of release 0.2.0 that were paused, played by making their requests.
+#include <gtest/gtest-spi.h>
+
 #include "base/envelope.h"
 #include "catalog/roots.h"
 #include "migration/rollback.h"
@@ -112,6 +114,18 @@ TEST(OldNodes, FirstStartOutranksARecordThatReplacesTheFenceAndItsTwin) {
 
   cluster.AddNode();
   EXPECT_THAT(cluster.leader().Scan(), ElementsAre("a=a", "b=new"));
+}
+
+TEST(OldNodes, OpenBugLoseAWriteWhoseRecordReplacesTheFenceAndItsTwin) {
+  OldCluster cluster;
+  cluster.Append("a");
+  TestNode& node = cluster.AddNode();
+  node.Put("b", "new");
+  cluster.store().conditions().replace_rate = 1;
+  OldNode old(cluster);
+  const bool acknowledged = cluster.Await(old.Lead(cluster.Batch("late")));
+  cluster.store().conditions().replace_rate = 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.Get("late"), acknowledged ? "late" : kAbsent), kAbsent);
 }
 
 TEST(OldNodes, CollectionTakesTheOldDataAndSparesWhatStopsThem) {

@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from backups import back_up
 from harness import varve, wait_until
 
@@ -26,7 +27,9 @@ def test_a_backup_from_before_the_first_leader_is_followed_by_its_cluster_alone(
     back_up(original, backups)
 
 
-def test_a_copy_of_the_store_is_refused_after_many_leaders(start_cluster, tmp_path):
+@pytest.fixture
+def copy(start_cluster, tmp_path):
+    """Its original has been backed up since it was made."""
     store, backups = tmp_path / "store", tmp_path / "backups"
     varve("init", "--store", store)
     original = start_cluster(1, store=store).leader()
@@ -37,7 +40,11 @@ def test_a_copy_of_the_store_is_refused_after_many_leaders(start_cluster, tmp_pa
     back_up(original, backups)
     original.stop()
 
-    copy = start_cluster(2, store=tmp_path / "copy")
+    return start_cluster(2, store=tmp_path / "copy")
+
+
+def test_a_copy_of_the_store_is_refused_after_many_leaders(copy, tmp_path):
+    backups = tmp_path / "backups"
     kept = sorted(backups.glob("[!.]*/*"))
     assert "a copy of" in back_up(copy.leader(), backups, check=False).stderr
     vouched = ("backup", "--node", copy.leader().address, "--to", backups, "--not-a-copy")
@@ -46,6 +53,13 @@ def test_a_copy_of_the_store_is_refused_after_many_leaders(start_cluster, tmp_pa
     result = back_up(copy.leader(), backups, check=False)
     assert (result.returncode, "a copy of" in result.stderr) == (2, True), result
     assert sorted(backups.glob("[!.]*/*")) == kept
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="journal/bugs/operators-wrong-word.md")
+def test_a_copy_is_refused_though_the_operator_vouches_for_it(copy, tmp_path):
+    change_leaders(copy)
+    if back_up(copy.leader(), tmp_path / "backups", "--not-a-copy", check=False).returncode == 0:
+        pytest.fail("the copy's backup is now the newest")
 
 
 def test_the_original_needs_the_operators_word_once(start_cluster, tmp_path):

@@ -50,11 +50,21 @@ def test_a_slow_init_replaces_no_cluster(proxy):
     varve("verify", "--store", BACKUPS)
 
 
-def test_an_init_names_the_bid_of_a_killed_one_whose_id_may_yet_land(proxy):
+@pytest.fixture
+def later(proxy):
+    """The result of an `init` that follows one which was killed just as it claimed the store."""
     with held(proxy, "PUT", "/backups/cluster", *INIT) as killed:
         killed.kill()
-        later = varve(*INIT, env=proxy.direct, check=False)
+        return varve(*INIT, env=proxy.direct, check=False)
+
+
+def test_an_init_names_the_bid_of_a_killed_one_whose_id_may_yet_land(later):
     assert (later.returncode, "probes/bid-" in later.stderr) == (1, True), later
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/two-inits-replace-an-id.md")
+def test_an_init_goes_on_from_a_killed_one(later):
+    assert later.returncode == 0
 
 
 def test_a_slow_first_backup_replaces_no_backup_store(serve, proxy, tmp_path):

@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import pytest
+import redis
 from harness import BINARY, varve, wait_until
 from rig.clocks import Clock
 from rig.resp import Failure
@@ -61,19 +62,27 @@ def test_a_fast_clock_at_a_restore_leaves_no_timestamp_ahead(start_cluster, new_
     assert wait_until(lambda: first.call("PUT", "stock", 11)) / 1e6 < time.time() + 60
 
 
-def test_a_restore_skips_the_timestamps_of_a_cluster_that_was_ahead(
-    start_cluster, new_store, connect
-):
-    ahead = start_cluster(nodes=0)
-    clock = Clock(ahead.directory / "clock")
+@pytest.fixture
+def ahead(start_cluster, new_store):
+    """A backup of a cluster that is an hour ahead, and the timestamp of a later write."""
+    cluster = start_cluster(nodes=0)
+    clock = Clock(cluster.directory / "clock")
     clock.set_wall_error(3600)
-    node, *_ = [ahead.add_node(prefix=clock.prefix) for _ in range(2)]
+    node, *_ = [cluster.add_node(prefix=clock.prefix) for _ in range(2)]
     wait_until(lambda: node.call("NOW") / 1e6 > time.time() + 3000, "a step")
-    backups, store = new_store(), new_store()
+    backups = new_store()
     wait_until(lambda: node.call("PUT", "stock", 10), "a write")
     varve("backup", "--node", node.address, "--to", backups)
     time.sleep(3)
     lost = wait_until(lambda: node.call("PUT", "stock", 50), "a write")
+    return backups, lost
+
+
+def test_a_restore_skips_the_timestamps_of_a_cluster_that_was_ahead(
+    ahead, start_cluster, new_store, connect
+):
+    backups, lost = ahead
+    store = new_store()
     time.sleep(1.1)  # The backup measures the lead only so well.
     assert "ahead of the date" in varve("restore", "--from", backups, "--store", store).stderr
 
@@ -82,6 +91,22 @@ def test_a_restore_skips_the_timestamps_of_a_cluster_that_was_ahead(
     refusal = connect(first)("GETAT", lost, "stock")
     assert isinstance(refusal, Failure)
     assert refusal.text.startswith("TOOOLD")
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="journal/bugs/operators-wrong-word.md")
+def test_a_restore_that_wrongly_blames_the_backups_clock_refuses_what_it_lacks(
+    ahead, start_cluster, new_store
+):
+    backups, lost = ahead
+    restored = start_cluster(nodes=0, store=new_store())
+    varve("restore", "--from", backups, "--store", restored.store, "--backup-clock-was-slow")
+    clock = Clock(restored.directory / "clock")
+    node, *_ = [restored.add_node(prefix=clock.prefix) for _ in range(2)]
+    wait_until(lambda: node.call("PUT", "other", 1), "a write")
+    clock.set_wall_error(3600)  # In place of waiting for an hour.
+    wait_until(lambda: node.call("NOW") > lost, "its clock to pass the lost write")
+    with pytest.raises(redis.ResponseError, match="TOOOLD"):
+        node.call("GETAT", lost, "stock")
 
 
 def test_only_the_operator_can_blame_the_backups_clock_for_a_lead(start_cluster, new_store):

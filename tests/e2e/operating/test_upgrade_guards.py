@@ -31,6 +31,28 @@ def test_new_leader_refuses_an_upgrade_just_after_an_old_node_ran(start_cluster)
         old.kill()
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="journal/bugs/smaller-refusals.md")
+def test_leader_that_has_just_started_refuses_an_upgrade_too(start_cluster):
+    cluster = start_cluster(1)
+    leader, old = cluster.leader(), cluster.add_node(never_lead=True)
+
+    def upgrade():
+        try:
+            return leader.call("UPGRADE", 4)
+        except redis.ResponseError as error:
+            return old.name in str(error)
+
+    old.pause()
+    try:
+        leader.binary = NEXT
+        leader.stop()
+        leader.start()
+        if wait_until(upgrade, "a verdict") == b"OK":
+            pytest.fail("the paused node can no longer read the store")
+    finally:
+        old.kill()
+
+
 def test_backup_follows_a_first_one_that_the_next_release_left_unfinished(
     minio, proxy, start_cluster, tmp_path
 ):

@@ -4,6 +4,7 @@ import contextlib
 import hmac
 import json
 import socketserver
+import subprocess
 
 import pytest
 import varve
@@ -11,6 +12,7 @@ from harness import fetch, wait_until
 from harness import varve as run
 from release_data import Release
 from rig.delay import delayed
+from rig.nodes import BINARY
 from rig.ports import LOOPBACK
 from stand_in import serving
 
@@ -100,6 +102,23 @@ def test_a_running_client_follows_a_node_that_advertises_another_name(start_clus
         node.options["advertise"] = "localhost"
         node.restart()
         assert db.now() > 0
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="journal/bugs/login-locks-client-out.md")
+def test_a_running_tool_follows_a_node_that_advertises_another_name(start_cluster, password_file):
+    options = {"password_file": password_file, "client_options": {"password": PASSWORD}}
+    [node] = start_cluster(1, **options).nodes
+    command = [BINARY, "import", "--node", node.address, "--password-file", password_file]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as tool:
+        tool.stdin.write(b'{"key": "first", "value": "1"}\n')
+        tool.stdin.flush()
+        wait_until(lambda: node.call("GET", "first"), "the first row")
+        node.options["advertise"] = "localhost"
+        node.restart()
+        complaint = tool.communicate(b'{"key": "second", "value": "2"}\n')[1]
+    if tool.returncode != 0:
+        pytest.fail(complaint.decode())
+    assert wait_until(lambda: node.call("GET", "second")) == b"2"
 
 
 def test_a_challenge_is_good_for_one_proof(nodes, connect):
