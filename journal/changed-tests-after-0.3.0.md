@@ -86,6 +86,7 @@ A model that wrote none of them read the changes after `44dec33f`.
 | A call is stopped at each line, in place of one lock that is held at a fork | Stricter | That lock is gone, and the only one left has a test of its own. |
 | `import` of an empty export is no longer expected to fail | Stricter, with a gap | It tries a pipe. An empty file still passes, and has no test. |
 | The restore's 14 MiB as 224 values; signals in a child; `F_SETSIG`; the stand-in's `WITHDEADLINE`; helpers that moved | As strict | Every assertion remains. |
+| A new scenario of a leap before a handover was dropped | No loss for that bug | Its author found that it passed without the fix. The test of `WallReadings` stays. |
 | Other expected failures became ordinary tests; more mount points, steps of a roll and calls that hang; one sleep less before a date | Stricter | None lost a fault or a limit. |
 
 The new tests were read for ways to fail on a busy machine. Most were also run under TSan and on MinIO, twelve at a time on two cores. The first two of these were seen to fail.
