@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "tests/scenarios/clocks/exact_dates.h"
+#include "tests/scenarios/crowd.h"
 
 namespace varve::sim {
 namespace {
@@ -184,6 +185,29 @@ TEST_F(ExactDates, LeaveOutAWriteThatWasConfirmedLateBeforeAFailover) {
   EXPECT_EQ(leader.Get("k", When::Date(date)), "old");
   EXPECT_EQ(leader.Get("k", When::Ago(TrueDate() - date)), "old");
   EXPECT_EQ(leader.Get("k", When::Date(date + 1100ms)), "new");
+}
+
+TEST(DatesAtAHandover, OpenBugShowWritesThatASlowStoreConfirmedLongAfter) {
+  TestCluster cluster({.node = {.trust_clock = false}, .like_minio = true});
+  cluster.Put("k", "0");
+  SetStoreLatency(cluster, 600ms);
+  cluster.RunFor(20s);
+  TestNode& leader = cluster.leader();
+  std::vector<std::pair<Timestamp, Pending<std::string>>> latest;
+  for (int i = 1; i <= 45; ++i, cluster.RunFor(100ms)) {
+    if (i <= 30) leader.SubmitAsync(Write(OpKind::kPut, "k", std::to_string(i)));
+    if (i == 30) leader.SubmitAsync(HandOver{});
+    latest.emplace_back(cluster.outside().WallTime(), leader.GetAsync("k"));
+  }
+  SetStoreLatency(cluster, 1ms);
+  cluster.RunFor(10s);
+  EXPECT_FALSE(leader.view()->leading);
+  int too_soon = 0;
+  for (auto& [sent, read] : latest) {
+    const When earlier = When::Date(sent - kLongestUnderWay - kClockGrain);
+    if (std::stoi(leader.Get("k", earlier)) > std::stoi(read.get())) ++too_soon;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(too_soon, 0), "too_soon");
 }
 
 class WrongSuccessor : public ExactDates, public testing::WithParamInterface<int> {};

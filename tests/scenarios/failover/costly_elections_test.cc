@@ -68,6 +68,19 @@ TEST(CostlyElection, OpenBugMissesItsBoundIfOnlyTheStoreCanAgree) {
   }
 }
 
+TEST(CostlyElection, OpenBugRefusesAWriteAtAPlannedHandoverIfMinioIsDistant) {
+  TestCluster cluster({.node = {.trust_clock = false}, .like_minio = true});
+  SetStoreLatency(cluster, 200ms);
+  cluster.RunFor(20s);
+  TestNode& old = cluster.leader();
+  auto handover = old.SubmitAsync(HandOver{});
+  cluster.RunFor(100ms);
+  const std::string outcome = Outcome(old.Submit(Write(OpKind::kPut, "k", "v")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "OK"), "UNKNOWN");
+  cluster.WaitUntil([&] { return AHealthyNodeLeads(cluster); }, "a successor");
+  EXPECT_FALSE(old.view()->leading);
+}
+
 // The store twice holds creates for less than a lease, while one follower's dials all fail.
 bool StrayFollowerWins(uint64_t seed) {
   TestCluster cluster({.node = {.trust_clock = false}, .seed = seed, .like_minio = true});
