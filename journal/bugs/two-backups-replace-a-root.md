@@ -2,7 +2,7 @@
 
 State: fixed, but one of the two can replace the other while drives are away
 
-Cost: about 20 more small requests for each root of a backup, with three readings of its manifest, and one more root after a race. While a drive is away, a backup store keeps its garbage.
+Cost: about 20 more small requests for each root of a backup, with three readings of its manifest, and one more root after a race. While a drive is away, a backup store keeps its garbage. On a MinIO with several drives, each sweep waits 2.3 s. A backup makes one sweep, and one more for each root.
 
 The guarantees admitted it as an assumption. MinIO can let a create replace an object while its drives fail. Two backups then both won one root, and each
 swept what the other had uploaded. No backup in the store could be restored.
@@ -15,9 +15,10 @@ Waiting for the rival would not do, since it may be dead. Only skipping the swee
 
 Drives that are away can hide the rival's manifest from that listing too. Behind a proxy that did so, the store was destroyed as before. One trial on five real drives did no harm.
 So while MinIO reports a drive away, a backup now deletes only the older manifests, and whichever root stands has all its objects.
+A review found that this trusted one report, which [can be late, and shows no read error](upgrade-trusts-a-late-report.md). The sweep, and the bid for a new store, now use `DriveWatch`.
 
 The root that stands may be the earlier backup's, though both were reported. And drives that hide objects but are not reported away can still let a sweep through. To choose one root by objects that are present
 takes [rounds](../latches.md), which run out, and which the tool of 0.3.0 would not keep. That was not built.
 
-Tests: `test_two_backups_at_once_spare_a_store_whose_creates_replace` and `test_two_backups_leave_their_store_whole_while_drives_are_away`.
+Tests: `test_a_backup_sweeps_nothing_on_a_doubtful_listing`, `test_two_backups_at_once_spare_a_store_whose_creates_replace` and `test_two_backups_leave_their_store_whole_while_drives_are_away`.
 `test_the_later_of_two_backups_is_kept_while_drives_are_away` is expected to fail.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Cost: on S3 servers other than Amazon's, four more requests to make a store. An `init` or a `restore` that is killed or loses the store between its bid and its id, a few requests, leaves a bid that an operator must remove.
+Cost: on S3 servers other than Amazon's, a few more requests to make a store, and 2.3 s on a MinIO with several drives. An `init` or a `restore` that is killed or loses the store between its bid and its id leaves a bid that an operator must remove.
 
 **Found by** a model of the log, after which it became an assumption.
 
@@ -21,4 +21,4 @@ and whose first root never was under the bid. Two that both leave bids, for diff
 
 Drives that hide a bid and are not reported away can still do harm. An empty store has no object that could prove anything by being present.
 
-**Tests.** `test_a_slow_init_replaces_no_cluster`, `test_a_slow_first_backup_replaces_no_backup_store`, `test_a_first_backup_goes_on_from_one_that_lost_the_store` and `test_an_init_bids_again_after_a_failure`.
+**Tests.** `test_no_store_is_made_on_a_doubtful_listing`, `test_a_slow_init_replaces_no_cluster`, `test_a_slow_first_backup_replaces_no_backup_store`, `test_a_first_backup_goes_on_from_one_that_lost_the_store` and `test_an_init_bids_again_after_a_failure`.

@@ -8,6 +8,7 @@
 #include "compaction/jobs.h"
 #include "store/absence.h"
 #include "store/create.h"
+#include "store/drives.h"
 
 namespace varve {
 namespace {
@@ -59,9 +60,8 @@ Task<Status> Retire(Store& store, std::vector<std::string> manifests) {
 }
 
 // Drives that are away can hide a rival's manifest, so then only the older manifests may go.
-Task<Status> SweepWhatIsSafe(Backups backups, std::vector<CheckpointRef> saved) {
+Task<Status> SweepWhatIsSafe(Backups backups, std::vector<CheckpointRef> saved, Status whole) {
   Store& store = *backups.checkpoint->storage().store;
-  const Status whole = co_await store.CheckWhole();
   if (whole.ok()) co_return co_await Sweep(backups.checkpoint);
   for (const CheckpointRef ref : saved) {
     if (ref.id >= backups.root.checkpoint.id) continue;
@@ -141,14 +141,17 @@ Task<Error> OvertakenOr(const Checkpoint& last, Error error) {
 Task<Result<bool>> SweepIfUnrivalled(Backups backups) {
   const Storage& storage = backups.checkpoint->storage();
   const CheckpointRef own = backups.root.checkpoint;
+  DriveWatch drives(*storage.store);
+  Status whole = co_await drives.Check();
   CO_ASSIGN_OR_RETURN(const std::vector<CheckpointRef> saved,
                       co_await ListManifests(*storage.store, Lane::kLog));
   // A later backup may have swept the rival's manifest.
   CO_RETURN_IF_ERROR(co_await LoadIfNewest(storage, own));
   const auto is_rival = [own](CheckpointRef ref) { return ref.id == own.id && ref != own; };
   if (std::ranges::any_of(saved, is_rival)) co_return false;
+  if (whole.ok()) whole = co_await drives.AwaitFreshReport();
   // Garbage that stays costs only room, so it fails no backup.
-  if (const Status swept = co_await SweepWhatIsSafe(backups, saved); !swept.ok()) {
+  if (const Status swept = co_await SweepWhatIsSafe(backups, saved, whole); !swept.ok()) {
     CO_RETURN_IF_ERROR(co_await CheckRetired(*storage.store, saved, own));
     spdlog::warn("some of the backup store's garbage stays for now: {}", swept.error().message);
   }

@@ -9,6 +9,7 @@
 #include "catalog/identity.h"
 #include "store/absence.h"
 #include "store/create.h"
+#include "store/drives.h"
 #include "store/open_store.h"
 
 namespace varve {
@@ -36,6 +37,8 @@ Task<Status> CheckHasNoId(Store& store) {
 // Writes a bid, and then looks for any that lack `prefix`. So of two rivals, at least one sees the
 // other. Fails with kExists if it does, and with kInvalid once the store is in use.
 Task<Status> Bid(Store& store, std::string prefix, std::string own) {
+  DriveWatch drives(store);
+  CO_RETURN_IF_ERROR(co_await drives.Check());
   CO_RETURN_IF_ERROR(co_await store.CreateOnce(own, {}));
   CO_ASSIGN_OR_RETURN(const auto objects,
                       co_await store.List(std::string(kProbePrefix), "", Lane::kLog));
@@ -51,7 +54,7 @@ Task<Status> Bid(Store& store, std::string prefix, std::string own) {
   if (std::ranges::count(objects, own, &ObjectInfo::name) == 0) {
     co_return MissingFrom(store, fmt::format("the store does not list {}", own));
   }
-  co_return co_await store.CheckWhole();
+  co_return co_await drives.AwaitFreshReport();
 }
 
 // Adds each bid to `sent`. No name is used twice, since a delete may land late.

@@ -9,8 +9,8 @@
 
 namespace varve {
 
-// For the end of a log that an earlier release wrote, which only a miss can show. Take one miss
-// just before AwaitFreshReport, and a later one between two checks.
+// For what only a miss can show: that there is no rival, or where an earlier release's log ends.
+// Take the miss between two checks, and it or an earlier one just before AwaitFreshReport.
 class DriveWatch {
  public:
   explicit DriveWatch(Store& store) : store_(store) {}

@@ -82,3 +82,33 @@ def test_an_upgrade_loses_no_hidden_epoch(proxy, start_cluster, tmp_path, last_s
     node.start()
     expected = rows_at(start_cluster(1, store=whole).leader(), "LATEST")
     assert wait_until(lambda: rows_at(node, "LATEST")) == expected
+
+
+def failing_reads_of(folder):
+    """An intercept. A drive's count of errors rises with each listing, but it is called sound."""
+    listings = []
+
+    def intercept(_, path):
+        if f"{folder}%2F" in path:
+            listings.append(path)
+        drive = {"state": "ok", "metrics": {"totalErrorsAvailability": len(listings)}}
+        report = json.dumps({"Disks": [drive] * 3}).encode()
+        return (200, report) if path.endswith("/storageinfo") else None
+
+    return intercept
+
+
+def test_a_backup_sweeps_nothing_on_a_doubtful_listing(proxy, start_cluster, tmp_path):
+    varve("init", "--store", tmp_path / "store")
+    node = start_cluster(1, store=tmp_path / "store").leader()
+    proxy.intercept = failing_reads_of("manifests")
+    result = varve("backup", "--node", node.address, "--to", f"s3://{BUCKET}/{uuid.uuid4().hex}")
+    assert "garbage stays for now: a drive of MinIO's is failing" in result.stderr
+
+
+def test_no_store_is_made_on_a_doubtful_listing(proxy):
+    command = ("init", "--store", f"s3://{BUCKET}/{uuid.uuid4().hex}")
+    proxy.intercept = failing_reads_of("probes")
+    result = varve(*command, check=False)
+    assert (result.returncode, "is failing" in result.stderr) == (1, True), result
+    varve(*command, env=proxy.direct)
