@@ -50,6 +50,7 @@ void Forwarder::Submit(std::vector<Submission> submissions) {
 void Forwarder::Connect(Channel channel, WriteGate::Route route) {
   channel_ = std::move(channel);
   connected_at_ = Now();
+  served_since_connected_ = false;
   ++connections_;
   gate_.OnConnected(route);
   SendFrom(0);
@@ -105,6 +106,7 @@ void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts, Slot slot) {
     if (verdict.id.origin != origin_) continue;
     const auto pending = pending_.find(verdict.id.sequence);
     if (pending == pending_.end()) continue;
+    served_since_connected_ = true;
     const std::optional<Error>& refusal = verdict.refusal;
     gate_.OnJudged(pending->second.entry, refusal ? closed : verdict.receipt.ts,
                    refusal && refusal->code == ErrorCode::kOverloaded, slot, now);
@@ -150,7 +152,8 @@ Error Forwarder::TooLate(const WriteGate::Entry& unsent) const {
   // A link can stay up though the leader cannot hear this node, or has lost the store.
   const bool in_touch =
       Now() < view->freshness.vouched_at + kOutOfTouchTime && !LeaderHasStalled(*view);
-  if (channel_ && connected_at_ <= unsent.submitted_at && in_touch) {
+  const bool had_a_leader = served_since_connected_ || connected_at_ <= unsent.submitted_at;
+  if (channel_ && had_a_leader && in_touch) {
     return {ErrorCode::kOverloaded,
             "the leader was too busy to be sent the write in time; nothing was applied. Send it "
             "again later"};

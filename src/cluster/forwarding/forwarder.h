@@ -65,6 +65,7 @@ class Forwarder {
   Channel channel_;
   std::optional<uint64_t> withheld_from_;  // A sequence, while the log has stalled.
   Instant connected_at_;
+  bool served_since_connected_ = false;
   uint64_t connections_ = 0;
   Signal submitted_;
   WriteGate gate_;

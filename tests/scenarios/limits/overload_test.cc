@@ -100,6 +100,16 @@ TEST_F(Overload, TheBacklogOfAFailoverIsServed) {
   EXPECT_THAT(crowd_.Offer(500, 10s).outcomes, ElementsAre(Key("OK")));
 }
 
+TEST_F(Overload, ABacklogThatTheNewLeaderIsTooBusyForDoesNotGetNoLeader) {
+  crowd_.Offer(2000, 2s);
+  cluster_.leader().Kill();
+  crowd_.Offer(2000, 2500ms);
+  Crowd::Tally tally = crowd_.Offer(2000, 4s);
+  EXPECT_GT(tally.outcomes["OK"], 0);
+  EXPECT_GT(tally.outcomes["OVERLOADED"], 0);
+  EXPECT_EQ(tally.outcomes["NOLEADER"], 0);
+}
+
 TEST_F(Overload, TheBacklogOfAStalledStoreIsServed) {
   crowd_.Offer(500, 1s);
   cluster_.store().SetStalled(true);
