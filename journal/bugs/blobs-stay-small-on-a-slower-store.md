@@ -16,7 +16,7 @@ Cost: one more request for each blob, while even the quickest takes over 0.6 s
 that distance. With 0.45 s added to each request, 240 clients committed 2,329 values in 30 s, and 152 failed, all in the first 10 s. Before, 1,365 committed and 1,031 failed.
 At 15 Mbit/s, 68 committed, against 78 and 81. At 20 Mbit/s, 163 did, against 131 and 132. Each is one run on a busy machine.
 
-On a store that is slower still, [values now go through the log](no-time-to-upload.md).
+**What is left.** With 0.7 s added to each request to MinIO, no such write is answered in time, with this or without. Its upload and its commit are about five requests in a row.
 
 **What lost.** A small blob that takes 0.9 s may have met a distant store or a narrow link. These designs let blobs grow there. The figures are commits of 200 KB on MinIO, on a busy machine.
 

@@ -1,8 +1,8 @@
 # No large value committed on a MinIO that took 0.7 s over a request
 
-State: fixed, for commits of up to 1 MiB
+State: open
 
-Cost: on such a store, those values pass through the leader, the log and every node's ingest, and are written twice
+Cost: none yet
 
 **Found by** a developer, while measuring [blobs on a slow store](blobs-stay-small-on-a-slower-store.md).
 
@@ -12,7 +12,8 @@ Cost: on such a store, those values pass through the leader, the log and every n
 
 **Options.** The blob's reading of the id could run beside the commit, but a commit could then name a misplaced blob. More time would break the promise of an answer in 4 s.
 
-**Fix.** A node times the store by its regular reading of the id. If two in a row leave no time for an upload, a commit's values stay in it, and the next flush moves them to a blob.
-That begins at 0.58 s on MinIO, and at 0.88 s elsewhere. A commit of over 1 MiB is still uploaded. It has 0.5 s more for each MiB, which can be too little from about 0.75 s on.
+**What failed.** A node timed the store by its regular reading of the id. From 0.58 s on MinIO, it left the values of a commit of up to 1 MiB in the log, for the next flush to move.
+Lone values then committed in 2.2 to 2.6 s at 0.72 s. But a model-made test of that fix ran 18 writers of 500 KB at 0.6 s. Only 13 of 39 small writes beside them got `OK`, where 0.3.0
+gave 78 of 78, and the large ones failed more often too. They probably filled the records in flight. That is worse than the bug, so the fix was undone. A budget for such bytes was not tried.
 
-**Test.** `SlowLargeValue.GoesThroughTheLogIfThereIsNoTimeToUploadIt`.
+**Test.** `OutOfTime.OpenBugFailsALargeValueOnASlowMinio` is expected to fail.

@@ -10,7 +10,7 @@ Cost: none
 
 | What fails | A request takes | Test, in `OutOfTime` |
 | --- | --- | --- |
-| [A commit of just over 1 MiB](no-time-to-upload.md), with `UNKNOWN` | 0.9 s, on MinIO | `OpenBugFailsACommitOfOverAMebibyteOnASlowMinio` |
+| [A value of 4 KiB or more](no-time-to-upload.md), with `UNKNOWN` | 0.9 s, on MinIO | `OpenBugFailsALargeValueOnASlowMinio` |
 | [A read at a node that has yet to load its indexes](cold-read-on-a-slow-store.md) | 0.95 s | `OpenBugFailsAReadAtANodeThatIsWarming` |
 | [One read of 8,000 uncached keys](many-uncached-keys-time-out.md) | 30 ms | `OpenBugFailsAReadOfVeryManyUncachedKeys` |
 | [The first pinned read after its table was collected](pinned-read-misses-collected-table.md), on a node that is cut off from its peers | 0.7 s | `OpenBugFailsTheFirstPinnedReadAfterItsTableWasCollected` |

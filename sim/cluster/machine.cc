@@ -138,7 +138,6 @@ void Machine::Start() {
           .trust_clock = options_.trust_clock,
           .trust_host_clock = options_.trust_host_clock,
           .store_answers = [&run] { return run.watch->answers(); },
-          .store_distance = [&run] { return run.watch->distance(); },
           .on_light_work = [this,
                             &run](bool light) { process_->RideOn(light ? run.serving : nullptr); },
           .on_fatal =

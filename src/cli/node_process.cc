@@ -216,7 +216,6 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                         .trust_clock = options_.trust_clock,
                         .trust_host_clock = options_.trust_host_clock,
                         .store_answers = [this] { return owned_store_->answers(); },
-                        .store_distance = [this] { return owned_store_->distance(); },
                         .on_light_work = [this](bool light) { ride_.Allow(light); },
                         .on_fatal = [this](const Error& error) { failure_.Set(error); }},
         ports.self, tuning);

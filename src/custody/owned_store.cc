@@ -254,13 +254,9 @@ void OwnedStore::Note(LogPosition position) { claim_->Note(position); }
 Task<Status> OwnedStore::Check() { return claim_->Check(Lane::kLog); }
 
 Task<Error> OwnedStore::AwaitLoss() {
-  Duration last_took{};
   for (Instant warn_at = kLongAgo;; co_await Sleep(kWatchInterval)) {
     if (answers()) answers_until_ = Now() + kStaleAfter;
-    const Instant began = Now();
     const Status owned = co_await Check();
-    const Duration took = owned.ok() ? Elapsed(began, Now()) : 0s;
-    distance_ = std::min(took, std::exchange(last_took, took));
     answers_until_ = owned.ok() ? Instant::max() : kLongAgo;
     if (owned.Is(ErrorCode::kUnavailable) && !outage() && Now() >= warn_at) {
       warn_at = Now() + kWarningInterval;

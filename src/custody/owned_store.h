@@ -34,9 +34,6 @@ class OwnedStore : public Store {
   Task<Error> AwaitLoss();
   // False while AwaitLoss's last reading has failed or hangs. Any thread may call.
   bool answers() const { return Now() < answers_until_.load(); }
-  // The lesser time of its last two readings, so that one stall does not count. Any thread may
-  // call.
-  Duration distance() const { return distance_; }
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override;
   Future<Status> CreateInSteps(std::string name, Bytes bytes, Lane lane,
@@ -78,7 +75,6 @@ class OwnedStore : public Store {
   Store& store_;
   std::shared_ptr<Claim> claim_;  // Requests that are under way share it.
   std::atomic<Instant> answers_until_ = Instant::max();
-  std::atomic<Duration> distance_{};
 };
 
 }  // namespace varve

@@ -8,7 +8,6 @@
 #include "base/hooks.h"
 #include "base/limits.h"
 #include "cluster/context/context.h"
-#include "log/store_pace.h"
 
 namespace varve {
 namespace {
@@ -17,16 +16,9 @@ namespace {
 constexpr Duration kLeaderSilence = 1s;
 constexpr Duration kAtOnce = 100ms;
 
-// That takes a blob's create, the wait for the next record, that record's create, and a look.
-bool HasTimeToUpload(const NodeEnvironment& environment) {
-  const int requests = 2 * StorePace::RequestsInACreate(*environment.storage.store) + 2;
-  return requests * environment.store_distance() <= kRequestTimeout;
-}
-
-// The size from which this commit's values go to a blob. A flush moves any others that are large.
+// The size from which this commit's values go to a blob.
 size_t SeparationThreshold(const Proposal& proposal, const NodeShared& node) {
   const bool bulky = proposal.bytes() > node.tuning.inline_commit_bytes;
-  if (!bulky && !HasTimeToUpload(node.environment)) return SIZE_MAX;
   return std::max(kNeverSeparatedBytes + 1,
                   bulky ? node.environment.storage.tuning.large_value_bytes / 4
                         : node.environment.storage.tuning.large_value_bytes);

@@ -39,8 +39,6 @@ struct NodeEnvironment {
   bool trust_host_clock = false;
   // Called on `protocol`. A follower that is pushed the log would not notice the store's loss.
   std::function<bool()> store_answers = [] { return true; };
-  // How long a small request to the store takes. Called on any thread.
-  std::function<Duration()> store_distance = [] { return Duration(); };
   // Called on `protocol`, to say whether all that it has to do is apply records as they are pushed.
   // That is light enough to share a thread with clients. Leading and reading the store's log are
   // not.

@@ -6,14 +6,12 @@
 namespace varve::sim {
 namespace {
 
-TEST(OutOfTime, OpenBugFailsACommitOfOverAMebibyteOnASlowMinio) {
+TEST(OutOfTime, OpenBugFailsALargeValueOnASlowMinio) {
   TestCluster cluster({.node = {.watches_store = true}, .like_minio = true});
   SetStoreLatency(cluster, 900ms);
   cluster.RunFor(1min);
   TestNode& node = cluster.leader();
-  node.Put("k", Large('x'));
-  const std::string outcome =
-      Outcome(node.Submit(Write(OpKind::kPut, "k", Large('x', 1100 * kKiB))));
+  const std::string outcome = Outcome(node.Submit(Write(OpKind::kPut, "k", Large('x'))));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "OK"), "UNKNOWN");
 }
 

@@ -8,10 +8,12 @@ namespace {
 // The parameter is whether the nodes' clocks count a freeze (F11).
 class SlowLargeValue : public testing::TestWithParam<bool> {};
 
-void ExpectCommitsAtEveryNode(TestCluster& cluster, Duration request) {
+// A create is two requests there, so the leader's newest confirmed record is always over 1 s old.
+TEST_P(SlowLargeValue, CommitsAtEveryNodeOnAMinioThatTakesHalfASecond) {
+  TestCluster cluster({.node = {.trust_clock = GetParam()}});
   cluster.store().conditions().may_misplace = true;
   cluster.Put("k", "v");
-  SetStoreLatency(cluster, request);
+  SetStoreLatency(cluster, 550ms);
   cluster.RunFor(40s);
   for (TestNode& node : cluster.nodes()) {
     for (int i = 0; i < 5; ++i) {
@@ -19,25 +21,6 @@ void ExpectCommitsAtEveryNode(TestCluster& cluster, Duration request) {
       cluster.RunFor(300ms);
     }
   }
-}
-
-// A create is two requests there, so the leader's newest confirmed record is always over 1 s old.
-TEST_P(SlowLargeValue, CommitsAtEveryNodeOnAMinioThatTakesHalfASecond) {
-  TestCluster cluster({.node = {.trust_clock = GetParam()}});
-  ExpectCommitsAtEveryNode(cluster, 550ms);
-  EXPECT_FALSE(cluster.store().Names("blobs/").empty());
-}
-
-TEST_P(SlowLargeValue, GoesThroughTheLogIfThereIsNoTimeToUploadIt) {
-  TestCluster cluster(
-      {.node = {.trust_clock = GetParam(), .watches_store = true}, .like_minio = true});
-  ExpectCommitsAtEveryNode(cluster, 750ms);
-  SetStoreLatency(cluster, 1ms);
-  cluster.RunFor(5s);
-  cluster.Cycle();
-  EXPECT_FALSE(cluster.store().Names("blobs/").empty());
-  RestartAll(cluster);
-  cluster.ExpectMatchesOracle();
 }
 
 INSTANTIATE_TEST_SUITE_P(Clocks, SlowLargeValue, testing::Bool());
