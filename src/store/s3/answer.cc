@@ -80,6 +80,11 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
     return "MinIO has the object on too few working drives to read it, as when an upload was cut "
            "short while a drive is down. Bring that drive back, or replace it";
   }
+  // The answer to a HEAD has no body.
+  if (code.empty() && answer.http.status == 503) {
+    return "the store failed. A MinIO may have the object on a drive that is down. Bring that "
+           "drive back, or replace it";
+  }
   if (AsksToSlowDown(answer)) return "the store is throttling requests";
   if (answer.spoils_connection()) return "the store gave up waiting for the request";
   if (code == kNotS3 && answer.http.status < 500) {
