@@ -144,3 +144,4 @@ describes it as it is now.
 - [A review of the limits and excuses that followed failing runs](review-of-excuses.md)
 - [A review of four proofs that no server can fix a bug](review-of-four-proofs.md)
 - [What came of the leads](leads.md)
+- [A review of the later arguments that no fix can exist](review-of-later-proofs.md)

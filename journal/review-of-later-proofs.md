@@ -43,7 +43,7 @@ Sound, but it has the proxy repeat a write of *every* object that has changed. T
 
 It claims no proof. It leaves out:
 
-- The sweep, and the bid for a new store, trust one report of the drives. That misses an outage's first 2 s and all read errors, [as it did in an upgrade](bugs/upgrade-trusts-a-late-report.md). `DriveWatch` would close both, for 2.3 s a backup. **This is the cheapest cure here,** and what it prevents is a destroyed backup store.
+- The sweep, and the bid for a new store, trust one report of the drives. That misses an outage's first 2 s and all read errors, [as it did in an upgrade](bugs/upgrade-trusts-a-late-report.md). `DriveWatch` would close both, for 2.3 s a backup. **This is the cheapest cure here,** and what it prevents is a destroyed backup store. It has since been built.
 - A backup that has seen a drive away could say that it may not count.
 
 ### Clients and flags

@@ -5,23 +5,30 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
+| [An age showed a late write, once it had tired of waiting](age-guesses-after-a-stall.md) | partly fixed | in a stall of the log, an age that falls in its last second waits for the next batch, even on a trusted clock. With MinIO 0.7 s away, ages of up to 2 s take twice as long, and up to a quarter get `LAGGING`. |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [Some dates are still inexact or refused](dates-that-are-not-exact.md) | open | none yet |
+| [A follower that drops a push loses its verdict, if the leader collects the log at once](dropped-push-loses-a-verdict.md) | open, only with the simulator's tunings | none |
 | [A failover takes far more than a dozen requests](failover-takes-thirty-requests.md) | partly fixed | on a slow store, a follower asks its peers after a lease or 2.25 creates of silence, where it allowed four creates |
 | [A small store can be full again just after it has room](full-again-just-after-room.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [Valkey GLIDE cannot be given several nodes' addresses](glide-refuses-several-addresses.md) | open | none |
+| [After a handover on a slow store, dates show the last writes too soon](handover-dates-writes-early.md) | open | none yet |
 | [A directory that loses its last records is served in silence](lost-tail-with-no-note.md) | open | none yet |
+| [No large value committed on a MinIO that took 0.7 s over a request](no-time-to-upload.md) | open | none yet |
+| [A leader of 0.2.0 acknowledges a write after the upgrade, if the store lets its creates replace objects](old-leader-replaces-its-fence.md) | open | none |
+| [An operator's wrong word to `backup` or `restore` is believed](operators-wrong-word.md) | open. No fix can exist. | none |
+| [With deputies, a long stall ends fresh reads, and nobody succeeds a panel that is gone](outages-with-deputies.md) | open | none |
 | [A cut-off follower refuses `RECENT` if MinIO is 0.3 s or more away](recent-refused-on-a-distant-minio.md) | open | none yet |
 | [A proxy that repeats an old write, while MinIO hides the log's end, loses a write](repeated-write-lowers-a-mark.md) | open. No fix can exist. | none |
 | [Eight elections in a row that are cut short leave no leader on MinIO](rounds-run-out.md) | open. It came with the fix of [a worse bug](false-miss-loses-writes.md). | none |
+| [A planned handover refuses writes if MinIO is distant](slow-handover-refuses-writes.md) | open | none yet |
 | [Smaller refusals and needless failovers](smaller-refusals.md) | open | none yet |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
 | [Tests that failed beside a starved MinIO](tests-that-need-a-quick-minio.md) | two tests are mended, one failure is traced, and one is not | none |
 | [Fresh seeds that fail](three-fresh-seeds.md) | partly fixed | none |
-| [An upgrade from 0.2.0 loses the last records if MinIO misses them meanwhile](upgrade-misses-the-end-of-an-old-log.md) | open | none |
-| [A follower that drops a push loses its verdict, if the leader collects the log at once](dropped-push-loses-a-verdict.md) | open, only with the simulator's tunings | none |
+| [Some requests need more of a distant store's answers than they have time for](too-many-requests-in-a-row.md) | open | none |
 | [Many failovers in a full store use up its reserve](failovers-use-up-the-reserve.md) | open | none yet |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
@@ -31,7 +38,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Large values that no write waited for stayed in memory](abandoned-values-stay-in-memory.md) | fixed | while all uploads are busy, the queue is looked through every 50 ms |
 | [A MinIO with two drives was told to give up its parity](advice-for-two-drives.md) | fixed | none |
 | [The simulator's check of ages missed a step before a freeze](age-check-misses-a-step.md) | fixed; the answer was right | none |
-| [An age showed a late write, once it had tired of waiting](age-guesses-after-a-stall.md) | fixed before its release | in a stall of the log, an age that falls in its last second waits for the next batch, even on a trusted clock |
 | [A simulated age seemed to be ahead of the cluster's clock](age-seems-ahead-of-the-clock.md) | fixed, in the checker | none |
 | [For a second after a stall, an age showed a write that had only just landed](age-shows-a-late-write-at-first.md) | fixed, for a stall of over about 1.5 s, if the next batch lands within 0.5 s | the state is logged once more after a stall. A short age waits up to 0.5 s while over 2.5 s of the log are undated. |
 | [A store that rounds its dates up disputed every leader's clock](amazon-rounds-dates-up.md) | fixed before its release, but never run on Amazon S3 | on Amazon's S3, a slow clock can go unnoticed for 1 s more, and dates beside a crash are refused for 1 s longer |
@@ -44,6 +50,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node replaced a good certificate with one that peers refuse](bad-renewal-replaces-good-certificate.md) | fixed, if a peer that runs this release answers | a new authority takes three steps, or a restart |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | fixed | one more request for each blob, while even the quickest takes over 0.6 s |
 | [A bucket's expiry rule went unnoticed](bucket-expires-live-objects.md) | fixed, as far as a client of the bucket can. It cannot keep a new rule from deleting objects that are already old enough | two short listings and two `HEAD`s in each trial, which a leader runs every 30 s. |
+| [Writes got `NOLEADER` from a node that had a leader](busy-successor-called-no-leader.md) | fixed | none |
 | [A candidate slept through its rival's victory](candidate-sleeps-through-a-rival.md) | fixed | four requests a second while a candidate waits out a lease |
 | [A crowd of `CLIENT LIST`s takes memory that nothing counts](client-list-crowd.md) | fixed | a list of over 128 connections waits its turn for memory as a large read does, and gets `OVERLOADED` after 40 s |
 | [The tools and the Python client failed behind a working balancer](clients-behind-a-balancer.md) | fixed | a tool that is given one silent address gives up after 12 s, not 6 |
@@ -60,7 +67,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A new leader's first cut forgot the batches that it had yet to date](early-cut-forgets-undated-batches.md) | fixed | if that leader dies too, their dates may be refused |
 | [Each failover left an empty folder in a directory store](empty-log-folders.md) | fixed | each collection of the log reads one folder more |
 | [Stale reads when every clock that a read relies on has stopped](every-clock-stopped.md) | fixed for default settings. For the rest, no fix can exist. | a node that reads its hypervisor's clock makes the round trip for fresh reads, unless it has `--trust-host-clock` |
-| [A write that Python's `execute` gave up on could land later](execute-has-no-deadline.md) | fixed, unless the node runs 0.3.0 | such a call is given up after `timeout`, like any write, and raises 3 s after that. A `GETDEL` of a huge value from a slow store may need a longer `timeout`. |
+| [A write that Python's `execute` gave up on could land later](execute-has-no-deadline.md) | fixed, unless the node runs 0.3.0, or the caller gives a later `NOTAFTER` of its own | such a call is given up after `timeout`, like any write, and raises 3 s after that. A `GETDEL` of a huge value from a slow store may need a longer `timeout`. |
 | [Python's `execute` could name a shared connection](execute-names-a-shared-connection.md) | fixed | `execute("CLIENT SETNAME", ...)` raises `ValueError` |
 | [All nodes exited together when their S3 key expired](expired-key-stops-every-node.md) | fixed | a service that takes its key from another file than `/etc/varve/environment` must name it in `VARVE_ENVIRONMENT_FILE`, or restart the node itself |
 | [An export that was cut between two rows looked whole](export-cut-between-rows.md) | fixed, but for an empty file behind `>`, which no reader can tell | to import the start of an export, as from `head`, takes `--partial`. So does a pipe that rightly holds no rows. |
@@ -70,6 +77,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A failed sync, a crash and a power cut left a gap in the log](failed-sync-then-crash.md) | fixed | with no journal, two `fchmod`s for each record, and a copy of one that a reader finds unsynced, which needs room |
 | [MinIO's "not found" cut the log short, and let two nodes lead](false-miss-loses-writes.md) | fixed, for epochs that this release begins | on S3 servers other than Amazon's, one more request in a row for each commit and four or five for each election. While an object that they need is out of sight, writes and failovers wait. |
 | [One false "not found" stopped nodes, or was reported as a rollback or as damage](false-miss-stops-nodes.md) | fixed | on S3 servers other than Amazon's, a store that truly lost an object gives `UNAVAILABLE` and a warning, not `CORRUPT` and an exit |
+| [A starting node exited when MinIO wrongly said that its bucket was missing](false-missing-bucket-ends-a-start.md) | fixed | on MinIO, a new node takes 3 s to refuse a mistyped bucket, and one that has served waits for it without limit, and logs why |
 | [A fast monotonic clock got all earlier dates refused](fast-monotonic-clock-erases-dates.md) | fixed | clocks that are all slewed back by under 5% no longer put earlier dates in doubt |
 | [A forked child could hang in its first TLS connection](fork-inside-openssl.md) | fixed | threads load their authorities one at a time, and a fork waits for that |
 | [A freeze that made fast clocks right let a write pass its deadline](freeze-that-sets-clocks-right.md) | fixed | when a store's slow clock is set right, writes with nearer deadlines than that step get `OVERLOADED` for a minute |
@@ -87,6 +95,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A signal handler that used the Python client could hang it](handler-deadlocks-the-client.md) | fixed | threads that leave a node at once can skip the next in turn |
 | [A signal handler's `VarveError` passed for a write's verdict](handlers-error-taken-for-a-verdict.md) | fixed while a copy is on its way. One in the moment after a reply has been read can still be mistaken for a refusal. | the caller gets `UnknownOutcomeError` in its place. One that comes while the client outwaits a deadline is dropped. |
 | [A signal handler's `TimeoutError` gave wrong answers, or was swallowed](handlers-timeout-taken-for-the-sockets.md) | fixed for the wrong answers. Rarely, the exception is still swallowed. | none |
+| [A handover dated a batch by a clock that had just leapt](handover-dates-by-a-leap.md) | fixed before its release | if a leader's clock has ever leapt, dates beside its last batches can get `ERR` |
 | [With deputies, `status` said healthy while the store was down](healthy-while-no-write-commits.md) | fixed | none |
 | [On a MinIO 0.95 s away, a write to an idle cluster got UNKNOWN](heartbeats-bunch-on-a-slow-store.md) | fixed before its release | none |
 | [A write that was held after a pause could take over 4 s](held-write-outlasts-four-seconds.md) | fixed | such a write has up to 0.75 s less to get its verdict |
@@ -94,7 +103,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [With MinIO's drives away in turn, `restore` gave an older backup as the latest](hidden-root-restores-an-older-backup.md) | fixed | one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it |
 | [`init`, `restore` and `backup` replaced a store that absent drives hid](hidden-store-taken-for-empty.md) | fixed, but open where a proxy or virtual addressing hides both MinIO's quorums and its drives | no store is made in MinIO while one of its drives is away |
 | [A value of 2 GB was refused only once it had arrived](huge-value-refused-late.md) | fixed | none |
-| [A node whose store's directory hung did not exit](hung-store-keeps-a-node-from-exiting.md) | fixed, once the node has opened the directory | none |
+| [A node whose store's directory hung did not exit](hung-store-keeps-a-node-from-exiting.md) | fixed | a thread that wakes once a second |
 | [A node on an image of a live member's disk allowed stale reads](image-of-a-live-disk.md) | fixed | with deputies, if the machines of the whole panel reboot with no clean stop, the next leader waits 32 s |
 | [A node on an image of a live 0.3.0 member's disk took the lead](image-of-an-old-members-disk.md) | fixed | with deputies, if all of a 0.3.0 panel was killed and is then upgraded, nobody leads until `takeover --panel-is-dead` |
 | [`import` overwrote or dropped rows, and exited with 0](import-judges-rows-by-one-cell.md) | fixed for these files. [A line that is written just like the data](import-stores-words-as-keys.md) still passes. | some sound files now need `keep`, such as one whose first column can hold `Total`. In a pipe, a row after a blank line waits for the next line. |
@@ -118,11 +127,12 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A lower `--keep` did not help a full backup store](lower-keep-makes-no-room.md) | fixed | a backup store holds a step of compaction's room as filler, as a cluster's store does. That is about a tenth of a store of 100 MB, as much again for one of under 1 MB, and a few hundred MB for a large one. |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [A record was acknowledged though MinIO's disk had failed its sync](minio-failed-sync-acknowledged.md) | fixed | on S3 servers other than Amazon's, a second write after each root, beside the reading of the id |
-| [MinIO destroys what it wrote without one drive, if another is replaced before it has healed](minio-purges-unhealed-objects.md) | fixed once a leader has run with all drives back. Open before that, where no fix can exist. | on a MinIO with several drives, the leader asks for their state each second. After each outage and each election it lists the store twice, and looks at every object. |
+| [MinIO destroys what it wrote without one drive, if another is replaced before it has healed](minio-purges-unhealed-objects.md) | fixed once a leader has run with all drives back. Open before that, where no fix can exist. | on a MinIO with several drives, the leader asks for their state each second. It keeps listing the store and looking at objects, one at a time: at the newest for up to a tenth of the time, and at all in passes 5 minutes apart. |
 | [The S3 client did not match Amazon's ways](mismatches-with-amazon.md) | fixed, on mocks. None of it has been run against Amazon. | on Amazon, a collection takes 1 s more for each 1,000 objects |
 | [A store was made on a bare mount point that the system knew of](mount-points-that-were-overlooked.md) | fixed, but for a link that lies on a third volume, and maps of autofs that are not files | a unit for a volume that is gone must be removed before a store is made there |
 | [A deputy that was enlisted again began its 30 s anew](new-link-renews-a-panel.md) | fixed | none |
 | [A new store was made under a known mount point with nothing mounted](new-store-under-noted-mount-point.md) | fixed | none |
+| [A node that waited for a record on too few drives did not always say so](no-advice-for-a-failed-head.md) | fixed | none |
 | [Backups cannot be read on a disk that an error has made read-only](no-restore-from-failed-disk.md) | fixed | none |
 | [Followers dismiss a sound panel in a store with no room](no-room-dismisses-deputies.md) | fixed | after such a dismissal, fresh reads wait for the store |
 | [One prompt answer kept a slow deputy on the panel](one-prompt-answer-keeps-a-slow-deputy.md) | fixed | none |
@@ -169,6 +179,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [SIGHUP killed a node that was starting](sighup-kills-a-starting-node.md) | fixed, but for the time that the system's loader takes | none |
 | [One slow listing got all of a downtime's dates refused](slow-listing-erases-downtime.md) | fixed, unless no listing succeeds for a minute | new dates, and ages, wait for the listing |
 | [Slow lookups of names kept followers from their leader](slow-lookups-keep-followers-out.md) | fixed | while lookups take over 20 ms, a dial may go to a host's previous address once more |
+| [Candidates cut each other short on a store that wrote slowly and read quickly](slow-writes-make-candidates-duel.md) | fixed | with latches, after three claims in a row, a candidate that hangs is allowed at least 2 s, and then up to 8 s. A slow knock is followed by another. |
 | [A snapshot's pin was lost, or outlived its use](snapshot-pins-across-forks.md) | fixed | a parent that has closed a snapshot keeps a thread, and sends `PINS` once a minute, while its children use the pin |
 | [Refused writes end fresh reads in a stall, despite deputies](stall-under-writes-stops-reads.md) | fixed | none |
 | [A node that starts while a link inside MinIO is cut stays down](start-during-cut-link-exits-2.md) | fixed | a store that has really become unsafe is condemned about 10 s later |
@@ -185,9 +196,9 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Cluster tests began before the leader's first record](tests-begin-before-the-first-record.md) | not a bug of the product, and the tests are mended | none |
 | [A token expired before its write had landed](token-expires-in-a-stall.md) | fixed | tokens are kept longer by the length of each stall |
 | [A large read ran out of time when its tables were collected under it](tripped-read-runs-out-of-time.md) | fixed for reads of keys | none |
-| [Two backups at once could destroy their store on MinIO](two-backups-replace-a-root.md) | fixed, but one of the two can replace the other while drives are away | about 20 more small requests for each root of a backup, with three readings of its manifest, and one more root after a race. While a drive is away, a backup store keeps its garbage. |
+| [Two backups at once could destroy their store on MinIO](two-backups-replace-a-root.md) | fixed, but one of the two can replace the other while drives are away | about 20 more small requests for each root of a backup, with three readings of its manifest, and one more root after a race. While a drive is away, a backup store keeps its garbage. On a MinIO with several drives, each sweep waits 2.3 s. A backup makes one sweep, and one more for each root. |
 | [Two faults of clocks in one second gave a wrong date or age](two-clock-faults-in-a-second.md) | fixed before its release, but for what no server can tell | after a long freeze of the leader, short ages wait about 1 s |
-| [A slow `init` or first backup could replace the id of a store in use](two-inits-replace-an-id.md) | fixed | on S3 servers other than Amazon's, four more requests to make a store. A command that is killed between its bid and its id, a few requests, leaves a bid that an operator must remove. |
+| [A slow `init` or first backup could replace the id of a store in use](two-inits-replace-an-id.md) | fixed | on S3 servers other than Amazon's, a few more requests to make a store, and 2.3 s on a MinIO with several drives. An `init` or a `restore` that is killed or loses the store between its bid and its id leaves a bid that an operator must remove. |
 | [Two power cuts of MinIO in one election left a gap in the log](two-power-cuts-in-an-election.md) | fixed | a candidate sends two gets of one byte for each unconfirmed record, where it sent one look. No step is added. |
 | [After a failed delete, a lost root made `restore` give an older backup](undeleted-manifest-restores-old-backup.md) | fixed before its release | backups fail while an older manifest cannot be deleted |
 | [An unfinished first backup by the next release shuts this one out](unfinished-next-backup-locks-store.md) | fixed | after a later release's `restore`, its new format needs an `UPGRADE` |
@@ -197,8 +208,9 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A leader checked its batch only once it was durable](unsound-batch-reaches-the-log.md) | fixed | the leader makes one more pass over each batch's keys, which was not timed |
 | [`UPGRADE` forgets an old node when the lead moves](upgrade-forgets-old-node.md) | fixed | for 10 s, a new leader also refuses for an old node that left up to 10 minutes ago |
 | [An upgrade ended the old log before records that MinIO's absent drives hid](upgrade-misses-hidden-records.md) | fixed for drives that MinIO reports away | while a drive is away, no log of 0.2.0 or earlier is upgraded, and no node of this release succeeds a leader of 0.3.0 |
+| [An upgrade from 0.2.0 loses the last records if MinIO misses them meanwhile](upgrade-misses-the-end-of-an-old-log.md) | fixed where MinIO reports a fault of its drives, and open where it gives no sign | none |
 | [The upgrade broke a live pin in a store that 0.2.0 had made](upgrade-refuses-pinned-past.md) | fixed | none |
-| [An upgrade lost the last writes, if MinIO hid them and reported no drive away](upgrade-trusts-a-late-report.md) | fixed for read errors and for an outage that has just begun. Open if MinIO gives no sign, where no fix can exist. | on a MinIO with several drives, 2.3 s more to close a log of 0.2.0 or earlier, or to succeed a leader of 0.3.0 that did not hand over. Both wait while a drive keeps failing. |
+| [An upgrade lost the last writes, if MinIO hid them and reported no drive away](upgrade-trusts-a-late-report.md) | fixed for read errors and for an outage that has just begun. Open if MinIO gives no sign, where no fix can exist. | on a MinIO with several drives, 2.3 s more to close a log of 0.2.0 or earlier, or to succeed 0.3.0, even after its handover or in a store that it only made. Both wait while a drive keeps failing. |
 | [One kind of step that did not fit kept all others from freeing a full store](urgent-merges-keep-store-full.md) | fixed | a full store can have more than 16 runs |
 | [A drive of MinIO that was away for a moment stopped a node's service for good](vanished-drive-stops-service.md) | fixed | one more get for each trial |
 | [On MinIO, `verify` ignored anchors and latches, and could drop what it had found](verify-ignores-anchors-and-latches.md) | fixed | a listing and about 20 gets for each `verify` |
