@@ -64,3 +64,14 @@ three tables of 32 MiB go at once. A lower floor needs that mended first, by cou
 `OpenBugHoldsWritesForOnePieceOfTheReserve` is expected to fail. It shows the refused writes and reads. So are `OpenBugMovesTheLeadAt8Megabits` and `OpenBugMovesTheLeadAt20Megabits`.
 The first of those also expected a refused read, which was luck: in two seeds of six the lead changed 1,100 times in 400 rounds, under a tenth of the writes committed, and no read failed.
 The last needs checkpoints to crowd the link, which the real case does not, since the simulated link has no queue and loses no packets.
+
+**One upload at a time was no cure either.** [A patch](../patches/one-upload-at-a-time.patch) counts an upload as progress for 3 s a MiB, and has each job send one table at a time. In the two simulated cases:
+
+| The lead first moved after | 8 Mbit/s | 20 Mbit/s |
+| --- | --- | --- |
+| As it is | 22 s, by an election | 232 s, by a handover |
+| With uploads counted as progress | 22 s | 426 s, by an election |
+| With one upload at a time too | 221 s | Never, in 400 rounds |
+
+So the uploads that run side by side do crowd out the log. The patch was not kept, since it takes that concurrency from wide links too, and a leader whose upload of 32 MiB hangs would hand over
+after 116 s, where 20 s are promised. A number of uploads that follows the link is left to try.

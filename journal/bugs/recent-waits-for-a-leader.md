@@ -35,3 +35,18 @@ With [ballots](../quick-failover.md) the wait is short if the leader's process h
 it if most nodes cannot be asked.
 
 Expected to fail: `UnconfirmedWrite.OpenBugHoldsRecentUntilItFailsIfTheLeaseIsLong`.
+
+## Standing sooner, which lost
+
+With [a patch](../patches/short-wait-behind-unconfirmed.patch), a candidate counts the lease as at most 2 s if the last record is unconfirmed and the leader holds no lease.
+These are the waits of a `RECENT` read in simulation, after a leader froze with a write under way. No clock was trusted.
+
+| `lease` | 1 s | 3 s | 5 s | 10 s | 15 s |
+| --- | --- | --- | --- | --- | --- |
+| Two nodes | 1.2 s | 3.2 s | `LAGGING` | `LAGGING` | `LAGGING` |
+| With the patch | 1.2 s | 2.2 s | 2.2 s | 2.2 s | 2.2 s |
+| Three nodes | 0.3 s | 0.8 s | 1.3 s | 2.6 s | `LAGGING` |
+| With the patch | 0.3 s | 0.6 s | 0.6 s | 0.6 s | 0.6 s |
+
+It cures the read by deposing the leader. A busy leader always has such a record, so a pause of 0.6 s would move the lead whatever the lease, and a long lease is set to prevent just that.
+`ExactDates.LeaveOutAWriteThatWasConfirmedLateBeforeAFailover` failed with it: its leader, paused for 2 s, was replaced.

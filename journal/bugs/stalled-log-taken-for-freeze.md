@@ -31,3 +31,7 @@ Drift can raise the same alarm on any node. In seed 908008418 two clocks were 2%
 next stamp was 7 s ahead and one write was refused. Allowing for drift would hide a real freeze of that length. The simulator does not excuse this.
 The seed now takes another course, and `Drift.OpenBugIsTakenForAFreezeAfterALongCut` is expected to fail in its place.
 Seed 90020946 shows it at 64de7b3 and c5417d4: clocks 2% apart, and 297 s with no word from a leader.
+
+**What lost.** [Allowing 5% of the time since the leader's last word](../patches/allow-for-drift.patch) made that test pass, and lost data. A node that had been cut off for 10 minutes
+was frozen with its clock for 12 s while it held a write. It then sent the write, which replaced a newer acknowledged value. In both runs the next stamp is 12 s ahead, so no
+threshold tells them apart. `Drift.HidesNoFreezeAtTheEndOfALongCut` is that run.

@@ -28,5 +28,24 @@ TEST(Drift, OpenBugIsTakenForAFreezeAfterALongCut) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "OK"), "LAGGING");
 }
 
+// The next stamp is as far ahead as in the last test, so an allowance for drift would hide this.
+TEST(Drift, HidesNoFreezeAtTheEndOfALongCut) {
+  TestCluster cluster({.nodes = 1});
+  TestNode& node = cluster.AddNode({.may_lead = false, .trust_clock = false});
+  cluster.CatchUp();
+  node.Isolate();
+  node.CutOffFromStore();
+  cluster.RunFor(10min);
+  auto write = node.SubmitAsync(Write(OpKind::kPut, "k", "abandoned"));
+  cluster.RunFor(100ms);
+  node.FreezeWithClock();
+  cluster.RunFor(12s);
+  cluster.Put("k", "newer");
+  node.Thaw();
+  cluster.Heal();
+  EXPECT_EQ(Outcome(write.get()), "LAGGING");
+  EXPECT_EQ(cluster.leader().Get("k"), "newer");
+}
+
 }  // namespace
 }  // namespace varve::sim
