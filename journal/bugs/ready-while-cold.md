@@ -17,3 +17,6 @@ In one run with that, all were ready after 20 to 27 s, and no read was refused. 
 
 `tests/e2e/availability/test_cold_start.py` and `SharedCacheTest.ColdLeaderIsNotStockedBeforeItHoldsAsMuchAsAHome` show it. A [slow peer](cold-node-waits-for-slow-peer.md) can still fail a read on a node
 that is warming.
+
+**Tried, and not yet kept.** [A patch](../patches/readers-pass-slow-fills.patch) lets 16 readers get their own blocks after waiting 0.5 s for a unit. Three simulated cold nodes, each with 3.3 MB/s, were each sent 100, 500
+and 2,000 reads a second for 60 s. Failed reads went from 423 to 225, from 6,538 to 3,007, and from 82,493 to 83,799. With no limit of 16, the last was 311,486. Its run with 256 nodes was not finished.

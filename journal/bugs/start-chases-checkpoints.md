@@ -19,3 +19,6 @@ So a manifest need outlive only one request. The same node now serves after 19 s
 to keep checkpoints for nodes that it does not know. That was not tried: it would hold back all collection for a setting that is 100 times below the default.
 
 **Tests.** `FrequentCheckpoints.DoNotKeepADistantNodeFromStarting`, and the expected failure `OpenBugKeepANodeFromStartingIfOneRequestOutlastsThem` beside it.
+
+**Tried, and not yet kept.** With [a patch](../patches/collection-rests.patch), collection rests for 3 s after 32 quick sweeps. At ten checkpoints a second, a simulated node then serves after 4 s at 0.3 s a request,
+and after 81 s at 1.2 s. At 2 s it had not started in 6 minutes, nor exited, and at 3 s not in 15. That was not traced. The patch's run with 256 nodes was not finished.
