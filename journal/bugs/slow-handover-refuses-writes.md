@@ -16,6 +16,7 @@ Cost: none yet
 | 400 ms | 10 to 12 s | 8 s |
 
 **Cause.** By the logs at 400 ms, the successor takes 5 or 6 requests to claim, leads after 13, and needs 5 or more to answer a write. A write's wait for a leader does not cover that.
+[A fix for dates](handover-dates-writes-early.md) has since added up to three requests.
 
 **Fix.** None was tried. It needs [fewer requests in an election](two-handovers-on-a-slow-store.md), or a longer wait on a slow store.
 

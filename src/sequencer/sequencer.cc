@@ -30,6 +30,11 @@ constexpr size_t kMaxGenerations = 8;
 // The judge's index of recent writes is sized for a few full records of small rows.
 constexpr size_t kRecordBytesPerBucket = 48;
 
+bool ChangesRows(const Batch& batch) {
+  return std::ranges::any_of(batch.verdicts,
+                             [](const Verdict& verdict) { return !verdict.mutations.empty(); });
+}
+
 }  // namespace
 
 Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCell& views,
@@ -290,16 +295,20 @@ void Sequencer::AddVerdict(Verdict verdict) {
   open_.verdicts.push_back(std::move(verdict));
 }
 
+// Only a later batch can say when a write took effect, so the last one waits for them all (F9).
+bool Sequencer::IsHandoverDue() const {
+  return successor_ && !ChangesRows(open_) &&
+         std::ranges::none_of(in_flight_, ChangesRows, &Sent::batch);
+}
+
 Instant Sequencer::SealTime() const {
   if (sealed_last_ || !writer_.HasRoom(state_.settings.lease)) return Instant::max();
-  if (successor_ || open_bytes_ >= window_.batch_bytes()) return kLongAgo;
+  if (IsHandoverDue() || open_bytes_ >= window_.batch_bytes()) return kLongAgo;
   const Duration heartbeat = Heartbeat(state_.settings.lease);
   // In a full store, a log that has nearly used its share grows no faster than it must. What
   // changes no row is held back sooner, or a busy client would cost a root every few seconds.
-  const auto changes_rows = [](const Verdict& verdict) { return !verdict.mutations.empty(); };
-  const bool sparing =
-      reserve_.full() && LogShareUsed(views_.Load()->checkpoint->manifest().cut) >
-                             (std::ranges::any_of(open_.verdicts, changes_rows) ? 0.75 : 0.25);
+  const bool sparing = reserve_.full() && LogShareUsed(views_.Load()->checkpoint->manifest().cut) >
+                                              (ChangesRows(open_) ? 0.75 : 0.25);
   // Spread the creates in flight evenly, so that a write never waits long for the next one.
   const auto share = create_time_ / static_cast<int64_t>(tuning_.records_in_flight);
   if ((!open_.verdicts.empty() && !sparing) || open_.checkpoint || record_wanted_ ||
@@ -324,6 +333,7 @@ Duration Sequencer::horizon_interval() const {
 
 void Sequencer::Seal() {
   sealed_at_ = Now();
+  sealed_last_ = IsHandoverDue();
   record_wanted_ = false;
   open_.stamping = clock_.Stamp(open_.verdicts);
   open_.confirmed_late = clock_.TakeLateConfirmations();
@@ -361,10 +371,9 @@ void Sequencer::Seal() {
   in_flight_bytes_ += encoded.size();
   open_bytes_ = 0;
   open_deadline_.reset();
-  if (successor_) {
-    sealed_last_ = true;
+  if (sealed_last_) {
     handlers_.on_handover();
-    writer_.HandOver(encoded, *successor_, state_bytes);
+    writer_.HandOver(encoded, successor_.value(), state_bytes);
   } else {
     WarnIfTooSlow();
     writer_.Append(encoded, handlers_.takes_leases() ? state_.settings.lease : 0s, state_bytes);
@@ -379,7 +388,7 @@ void Sequencer::FollowWallClocks() {
     nodes_ = std::ssize(clocks);
     clock_.Follow(clocks, now, census_.settled());
   }
-  state_changed_ |= clock_.Settle(successor_.has_value(), state_);
+  state_changed_ |= clock_.Settle(sealed_last_, state_);
 }
 
 void Sequencer::MarkCut(const View& view) {

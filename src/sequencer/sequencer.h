@@ -63,7 +63,8 @@ class Sequencer {
   void Announce(CheckpointRef checkpoint);
   // Has a record written soon, and gives a slot that nothing has been sent to yet.
   Slot WriteSoon();
-  // Makes the next batch the last. An empty name lets any node take over.
+  // Takes no more writes, and ends once the rest are confirmed. An empty name lets any node take
+  // over.
   void HandOver(Successor successor);
   // Whether the timeline shows every freeze that OnFrozen was told of.
   bool HasLoggedFreezes() const { return clock_.HasLoggedFreezes(views_.Load()->dated_ts); }
@@ -93,6 +94,7 @@ class Sequencer {
   Status WatchDeadline(const Command& command);
   void HearStore();
   void AddVerdict(Verdict verdict);
+  bool IsHandoverDue() const;
   Instant SealTime() const;
   void Seal();
   void WarnIfTooSlow();

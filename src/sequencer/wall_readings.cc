@@ -77,6 +77,9 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
       first_seen = std::min({first_seen, *batch.landed, now.date - since + batch.age_when_read});
       if (is_original) landed = std::max(date, first_seen);
     }
+    if (const auto after = confirmed.lower_bound(own->last); after != confirmed.begin()) {
+      landed = std::max(landed, std::prev(after)->second);  // Batches take effect in order.
+    }
     if (confirmed.contains(own->last)) landed = confirmed[own->last];
     if (later) {
       const Duration between = std::min(later->date - date, later->steady - batch.closed.steady());
@@ -114,13 +117,14 @@ std::optional<Stamping> WallReadings::Close(Timestamp first, Timestamp last, Wal
 
 void WallReadings::Confirm(WallReading now) {
   Note(now);
-  if (unconfirmed_.size() <= unsettled_.size()) {
-    BatchDates& batch = unsettled_[unsettled_.size() - unconfirmed_.size()];
+  // Later batches cannot take effect before this one, and may be dated without a confirmation.
+  for (size_t back = std::min(unconfirmed_.size(), unsettled_.size()); back > 0; --back) {
+    BatchDates& batch = unsettled_[unsettled_.size() - back];
     // Without any leap, which may be the start of an error.
-    const auto [closed, closed_at] = unconfirmed_.front();
+    const auto [closed, closed_at] = unconfirmed_[unconfirmed_.size() - back];
     batch.acknowledged_after =
         std::min(Corrected(now).date, closed + Elapsed(closed_at, now.at)) - batch.last;
-    if (Elapsed(closed_at, now.at) > kLongestUnderWay) {
+    if (back == unconfirmed_.size() && Elapsed(closed_at, now.at) > kLongestUnderWay) {
       late_.push_back({batch.last, batch.acknowledged_after});
     }
   }

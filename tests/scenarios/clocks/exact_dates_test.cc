@@ -187,7 +187,7 @@ TEST_F(ExactDates, LeaveOutAWriteThatWasConfirmedLateBeforeAFailover) {
   EXPECT_EQ(leader.Get("k", When::Date(date + 1100ms)), "new");
 }
 
-TEST(DatesAtAHandover, OpenBugShowWritesThatASlowStoreConfirmedLongAfter) {
+TEST(DatesAtAHandover, LeaveOutWritesThatASlowStoreConfirmedLongAfter) {
   TestCluster cluster({.node = {.trust_clock = false}, .like_minio = true});
   cluster.Put("k", "0");
   SetStoreLatency(cluster, 600ms);
@@ -207,7 +207,7 @@ TEST(DatesAtAHandover, OpenBugShowWritesThatASlowStoreConfirmedLongAfter) {
     const When earlier = When::Date(sent - kLongestUnderWay - kClockGrain);
     if (std::stoi(leader.Get("k", earlier)) > std::stoi(read.get())) ++too_soon;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(too_soon, 0), "too_soon");
+  EXPECT_EQ(too_soon, 0);
 }
 
 class WrongSuccessor : public ExactDates, public testing::WithParamInterface<int> {};
