@@ -16,4 +16,6 @@ Cost: a handover under load stops writes for one commit longer, which is three r
 
 **What it cost.** With MinIO 100 ms away, writes stopped for 2.7 to 3.0 s, against 2.4 to 2.8 s before (three handovers each, on a busy machine). The longest [gave `NOLEADER`](slow-handover-refuses-writes.md). From reading, a node that is stopped while a commit takes over 3 s now exits without a handover.
 
+**What is left.** [The same just after a stall, while a clock is disputed.](disputed-clock-hides-a-stall.md)
+
 **Test.** `DatesAtAHandover.LeaveOutWritesThatASlowStoreConfirmedLongAfter`.

@@ -57,8 +57,12 @@ Line LineThrough(const BatchDates& batch) {
   const Duration under_way = batch.acknowledged_after - batch.sent_by;
   if (batch.disputed) {
     line.disputed = true;
-    if (under_way > kLongestUnderWay && !line.IsQuiet())
+    if (under_way > kLongestUnderWay && !line.IsQuiet()) {
       line.held = under_way - kLongestUnderWay / 2;
+    } else if (under_way > 0s && batch.last - batch.first > kLongestUnderWay / 2) {
+      // It stayed open behind a late batch, which has left no line if it had no commits.
+      line.held = std::max<Duration>(under_way - kLongestUnderWay / 2, 1us);
+    }
   } else if (under_way < -kSlack) {
     line.lead = batch.sent_by - kSlack;
     line.doubt = line.lead - batch.acknowledged_after;

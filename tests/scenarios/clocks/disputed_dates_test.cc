@@ -100,6 +100,29 @@ TEST_F(DisputedDates, LeaveOutAWriteThatLandedLongAfter) {
   EXPECT_EQ(node.Get("k", When::Ago(TrueDate() - date)), "old");
 }
 
+TEST_F(DisputedDates, LeaveOutAWriteThatWaitedBehindAStalledHeartbeat) {
+  TestNode& node = AddNodes(1, {.wall_offset = 400ms});
+  SimStore::Trap records(cluster_.store(), Creates("log/", node), Fate::kHold);
+  cluster_.RunFor(600ms);
+  auto write = node.SubmitAsync(Write(OpKind::kPut, "k", "new"));
+  const Timestamp date = TrueDate() + 1500ms;
+  cluster_.RunFor(2400ms);
+  records.Release();
+  cluster_.RunFor(3s);
+  EXPECT_EQ(node.Get("k"), "new");
+  EXPECT_EQ(node.Get("k", When::Ago(TrueDate() - date)), "old");
+}
+
+TEST_F(DisputedDates, OpenBugShowALateWriteIfItsLeaderEndsSoonAfter) {
+  TestNode& leader = AddNodes(3, {.wall_offset = 400ms});
+  cluster_.Set("checkpoint-interval", 1h);
+  const Timestamp date = LandLate(6s, [] {}, Fate::kHold, 100ms);
+  leader.Restart();
+  cluster_.RunFor(30s);
+  const std::string found = leader.Get("k", When::Date(date));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "new");
+}
+
 TEST_F(DisputedDates, OpenBugAreWrongIfOnlyOneFollowersClockIsRight) {
   cluster_.store().StepWallClock(3s);
   AddNodes(2, {.wall_offset = 3s});
