@@ -72,3 +72,17 @@ That may be the extra 5.5 s, though no run tested it alone.
 - MinIO's own CPU time. The whole machine used 741, 712 and 690 CPU seconds for a turn of the old build, and 707, 700 and 694 for one of the new.
 - MinIO with several drives or across a network, and Amazon S3.
 - The full peak, a run of full size or length, memory, and the time of a failover.
+
+## From 5a8c6014 to e7fca9fd
+
+These fixed drains, disputed dates, elections and the Python client, among others. Only the directory's load ran, three times each and in turn.
+**The host was busy, so the runs show little.** Each build had one in which it hardly waited for a core. In those the medians are alike, but the new build's had waits of up to 0.3 s in three of its seconds, for no known cause.
+
+| 16 nodes, a quarter of the peak | 5a8c6014 | e7fca9fd |
+| --- | --- | --- |
+| Seconds waited for the host's cores | 39, 0.9, 187 | 0.4, 155, 184 |
+| Reads: p50 | 1.09, 0.98, 10.5 | 0.94, 8.3, 9.3 |
+| Reads: p99 | 37, 2.2, 158 | 22, 168, 130 |
+| Writes: p50 | 3.58, 3.52, 21.5 | 3.39, 18.9, 20.0 |
+| Writes: p99 | 54, 5.8, 190 | 29, 199, 160 |
+| Failed requests | 0, 0, 0 | 0, 0, 0 |

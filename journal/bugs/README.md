@@ -9,31 +9,31 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [Some dates are still inexact or refused](dates-that-are-not-exact.md) | open | none yet |
+| [While a clock is disputed, a stalled write shows too soon](disputed-clock-hides-a-stall.md) | partly fixed | one more line of the calendar for each such stall |
 | [A follower that drops a push loses its verdict, if the leader collects the log at once](dropped-push-loses-a-verdict.md) | open, only with the simulator's tunings | none |
 | [A failover takes far more than a dozen requests](failover-takes-thirty-requests.md) | partly fixed | on a slow store, a follower asks its peers after a lease or 2.25 creates of silence, where it allowed four creates |
+| [Many failovers in a full store use up its reserve](failovers-use-up-the-reserve.md) | open | none yet |
 | [A small store can be full again just after it has room](full-again-just-after-room.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [Valkey GLIDE cannot be given several nodes' addresses](glide-refuses-several-addresses.md) | open | none |
-| [After a handover on a slow store, dates show the last writes too soon](handover-dates-writes-early.md) | open | none yet |
 | [A directory that loses its last records is served in silence](lost-tail-with-no-note.md) | open | none yet |
 | [No large value committed on a MinIO that took 0.7 s over a request](no-time-to-upload.md) | open | none yet |
 | [A leader of 0.2.0 acknowledges a write after the upgrade, if the store lets its creates replace objects](old-leader-replaces-its-fence.md) | open | none |
 | [An operator's wrong word to `backup` or `restore` is believed](operators-wrong-word.md) | open. No fix can exist. | none |
 | [With deputies, a long stall ends fresh reads, and nobody succeeds a panel that is gone](outages-with-deputies.md) | open | none |
 | [A cut-off follower refuses `RECENT` if MinIO is 0.3 s or more away](recent-refused-on-a-distant-minio.md) | open | none yet |
+| [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
 | [A proxy that repeats an old write, while MinIO hides the log's end, loses a write](repeated-write-lowers-a-mark.md) | open. No fix can exist. | none |
 | [Eight elections in a row that are cut short leave no leader on MinIO](rounds-run-out.md) | open. It came with the fix of [a worse bug](false-miss-loses-writes.md). | none |
 | [A planned handover refuses writes if MinIO is distant](slow-handover-refuses-writes.md) | open | none yet |
 | [Smaller refusals and needless failovers](smaller-refusals.md) | open | none yet |
+| [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
+| [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
 | [One stuck request to the store holds up a failover](stuck-request-holds-up-failover.md) | partly fixed | A slow listing is sent a second time, within the same 5% as other requests. |
 | [Tests that failed beside a starved MinIO](tests-that-need-a-quick-minio.md) | two tests are mended, one failure is traced, and one is not | none |
 | [Fresh seeds that fail](three-fresh-seeds.md) | partly fixed | none |
 | [Some requests need more of a distant store's answers than they have time for](too-many-requests-in-a-row.md) | open | none |
-| [Many failovers in a full store use up its reserve](failovers-use-up-the-reserve.md) | open | none yet |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
-| [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
-| [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
-| [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
 | [Two changes of leader on a slow store take longer than promised](two-handovers-on-a-slow-store.md) | open | none yet |
 | [Large values that no write waited for stayed in memory](abandoned-values-stay-in-memory.md) | fixed | while all uploads are busy, the queue is looked through every 50 ms |
 | [A MinIO with two drives was told to give up its parity](advice-for-two-drives.md) | fixed | none |
@@ -96,6 +96,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A signal handler's `VarveError` passed for a write's verdict](handlers-error-taken-for-a-verdict.md) | fixed while a copy is on its way. One in the moment after a reply has been read can still be mistaken for a refusal. | the caller gets `UnknownOutcomeError` in its place. One that comes while the client outwaits a deadline is dropped. |
 | [A signal handler's `TimeoutError` gave wrong answers, or was swallowed](handlers-timeout-taken-for-the-sockets.md) | fixed for the wrong answers. Rarely, the exception is still swallowed. | none |
 | [A handover dated a batch by a clock that had just leapt](handover-dates-by-a-leap.md) | fixed before its release | if a leader's clock has ever leapt, dates beside its last batches can get `ERR` |
+| [After a handover on a slow store, dates show the last writes too soon](handover-dates-writes-early.md) | fixed | a handover under load stops writes for one commit longer, which is three requests on MinIO |
 | [With deputies, `status` said healthy while the store was down](healthy-while-no-write-commits.md) | fixed | none |
 | [On a MinIO 0.95 s away, a write to an idle cluster got UNKNOWN](heartbeats-bunch-on-a-slow-store.md) | fixed before its release | none |
 | [A write that was held after a pause could take over 4 s](held-write-outlasts-four-seconds.md) | fixed | such a write has up to 0.75 s less to get its verdict |

@@ -13,5 +13,6 @@ Cost: none
 **Fix.** Once a verdict has come since the node connected, such a write gets `OVERLOADED`.
 
 **The check.** A read between two writes reports its commit's `OVERLOADED` as `LAGGING`, as the manual says, and `held-through-failover` took that for a read that was not held. It now judges such a read as it does the writes beside it.
+The first version allowed it with no flood too, which its reviewer found. `failover-is-no-overload` rejects that, as the reviewer advised.
 
 **Test.** `Overload.ABacklogThatTheNewLeaderIsTooBusyForDoesNotGetNoLeader`.

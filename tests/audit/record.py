@@ -75,6 +75,11 @@ class Request:
     def error(self) -> str | None:
         return error_word(self.reply) if type(self.reply) is dict else None
 
+    @property
+    def crowded_out(self) -> bool:
+        """A read between two writes is placed by a commit, whose OVERLOADED it calls LAGGING."""
+        return self.error == "LAGGING" and "after this read (OVERLOADED)" in self.reply["error"]
+
     def __str__(self) -> str:
         return (
             f"{self.connection} -> {self.node} at {self.sent:.3f}..{self.received:.3f}: "

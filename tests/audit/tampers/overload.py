@@ -99,6 +99,16 @@ def backlog_of_a_failover_shed(f: Forgery) -> None:
                 f.fail(put, "OVERLOADED")
 
 
+@breaks("failover-is-no-overload")
+def reads_among_a_failovers_writes_shed(f: Forgery) -> None:
+    f.drop_events("stall")
+    error = "LAGGING this node cannot read between the writes before and after this read"
+    for lost in f.real.timeline.events("leader-lost"):
+        for read in f.real.answered("GETAT"):
+            if lost.start < read.sent < lost.end:
+                f.fail(read, f"{error} (OVERLOADED); send it again")
+
+
 @breaks("overload-renews-pins")
 def renewal_shed(f: Forgery) -> None:
     renewal = _accepted(f, "overload", 0, "REPIN", "pin-keeper")[0]

@@ -105,17 +105,12 @@ def failover(e: Evidence, v: Verdict) -> None:
         v.expect(in_time, "writes resumed with", first, lost)
 
 
-def _crowded_out(read: Request) -> bool:
-    """A read between two writes is placed by a commit, and reports its OVERLOADED as LAGGING."""
-    return "the writes before and after this read (OVERLOADED)" in str(read.reply)
-
-
 @promise(nodes=3)
 def held_through_failover(e: Evidence, v: Verdict) -> None:
     for lost in e.timeline.events("leader-lost"):
         for request in e.requests:
             if request.node != lost.node and lost.start < request.sent < lost.end:
-                refused = request.error in ("NOLEADER", "LAGGING") and not _crowded_out(request)
+                refused = request.error in ("NOLEADER", "LAGGING") and not request.crowded_out
                 excused = refused and e.timeline.excuses(2, lost.start, request)
                 held = request.received - request.sent > e.settings.lease / 4
                 v.expect(not refused or excused, request, lost, tested=held and not request.error)

@@ -159,14 +159,14 @@ def shed_writes_counted(e: Evidence, v: Verdict) -> None:
 
 @promise(nodes=3)
 def failover_is_no_overload(e: Evidence, v: Verdict) -> None:
-    """With no flood, the writes that a failover held are served."""
-    copies = _copies(e)
+    """With no flood, the writes that a failover held are served, as are reads among them."""
+    copies = [*_copies(e), *(read for read in e.requests if read.crowded_out)]
     for lost in e.timeline.events("leader-lost"):
         if e.timeline.faults(["flood"], lost.node, lost.began - GIVEN_UP_AFTER, lost.at):
             continue
         for copy in copies:
             if copy.node != lost.node and lost.start < copy.sent < lost.end:
-                shed = copy.error == "OVERLOADED"
+                shed = copy.error == "OVERLOADED" or copy.crowded_out
                 spare = GIVEN_UP_AFTER - ABOUT_ONE_LEASE * e.settings.lease
                 excused = shed and e.timeline.excuses(spare, lost.start, copy)
                 held = copy.received - copy.sent > e.settings.lease / 4
