@@ -104,7 +104,7 @@ A model that wrote none of them read these changes, up to `e7fca9fd`, and ran no
 
 | Change | Verdict | Why |
 | --- | --- | --- |
-| `held-through-failover` spares a read that is `_crowded_out` | The old rule was wrong, but the new is **looser** than it need be | In a flood, a read between two writes may get `LAGGING`. But the excuse asks for no flood, and `failover-is-no-overload` judges only writes. So such a read now passes in a quiet failover, where a write would not. Have that check judge it too, and add a forgery. |
+| `held-through-failover` spares a read that is `_crowded_out` | The old rule was wrong, but the new is **looser** than it need be | In a flood, a read between two writes may get `LAGGING`. But the excuse asks for no flood, and `failover-is-no-overload` judges only writes. So such a read now passes in a quiet failover, where a write would not. That check has since been made to judge it too, with a forgery. |
 | `test_failed_drives.py` expects a wait for a bucket or a trial, not code 1 | The old tests relied on the bug | They now demand the warning and a right read, and a failed trial with no sign still gives 2. The fixture stops its node with SIGTERM, so none follows a kill any more. |
 | `test_what_waiting_cannot_cure…` loses its bucket | Slightly looser, with the fix | It forbade any wait, though MinIO's answer can be false. The test that remains demands code 2, but only the word "bucket", and not the 3 s. |
 | `OutOfTime.OpenBugFailsALargeValueOnASlowMinio` replaces a commit of over 1 MiB; `GoesThroughTheLog…` is deleted | **Looser,** since a fix was undone | Neither old test was wrong, and neither was released. A write that had to succeed is now expected to get `UNKNOWN`, and is a known issue. The larger commit is no longer tried. The test at 0.55 s no longer checks that a blob was made. |

@@ -43,6 +43,8 @@ else()
            COMMAND varve-sim --jobs 1 --count 500 --failing-minio 71002596)
   add_test(NAME Simulation.LargeCluster COMMAND varve-sim --nodes 256 3)
   set_tests_properties(Simulation.FailingMinio Simulation.LargeCluster PROPERTIES COST 100)
+  # It takes 11 minutes of one core. All of its bounds are in simulated time.
+  set_tests_properties(Simulation.LargeCluster PROPERTIES TIMEOUT 3600)
 endif()
 file(STRINGS failed-seeds.txt failed_seeds REGEX "^[0-9]+$")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed-seeds.txt)

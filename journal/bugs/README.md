@@ -16,6 +16,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A small store can be full again just after it has room](full-again-just-after-room.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [Valkey GLIDE cannot be given several nodes' addresses](glide-refuses-several-addresses.md) | open | none |
+| [The seed with 256 nodes outlasted the test runner's timeout](large-seed-outlasts-its-runner.md) | open | that test may take an hour of real time, where it had 15 minutes |
 | [A directory that loses its last records is served in silence](lost-tail-with-no-note.md) | open | none yet |
 | [No large value committed on a MinIO that took 0.7 s over a request](no-time-to-upload.md) | open | none yet |
 | [A leader of 0.2.0 acknowledges a write after the upgrade, if the store lets its creates replace objects](old-leader-replaces-its-fence.md) | open | none |

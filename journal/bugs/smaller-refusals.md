@@ -15,3 +15,5 @@ Model-made tests and reviews found these. Two more are fixed: [a restore with fe
 | With a password, [a running tool is locked out](login-locks-client-out.md) once its nodes advertise other names | `test_a_running_tool_follows_a_node_that_advertises_another_name` |
 | A leader that is paused for over a quarter of its lease can be replaced. It looks dead, and a longer wait would slow every real failover. | `ShortPause.OpenBugMovesTheLead` |
 | With a drive of MinIO down, a half-written claim or start leaves no leader. A candidate must read each claim that it skips, to know that it is durable (L6). | `CostlyElection.OpenBugWaitsForTheUnreadableClaimOfADeadCandidate` |
+
+[A patch](../patches/tool-follows-a-renamed-node.patch) cures the locked-out tool. It has had no test of a forged referral.
