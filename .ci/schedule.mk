@@ -15,6 +15,8 @@ PATIENT := audit-checker models lint
 LATER_BUILDS := build-asan build-tsan build-fuzz
 
 $(QUIET): | build-release build-check
+# Its store falls behind its pace even beside those.
+$(filter-out steady-pipelines,$(QUIET)): | steady-pipelines
 $(PROMPT) $(PATIENT) $(LATER_BUILDS): | $(QUIET)
 # At most two sets of cluster tests share the disk, and three sets of compilers the memory.
 e2e-asan: | e2e-s3

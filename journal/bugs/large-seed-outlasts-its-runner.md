@@ -18,3 +18,5 @@ Cost: that test may take an hour of real time, where it had 15 minutes
 **What was done.** The runner's timeout was raised for this test. Its seed, load and checks are the same.
 
 **What is left.** Nobody has traced whether the further epochs are chance, or come from the changes to elections between those commits. Several seeds on both would tell.
+A model-made review did not accept the new timeout without that comparison. With up to seven nodes, sweeps have 0.33 epochs for each fault both before and after.
+With 64 nodes, 15 seeds took 219 CPU seconds before, and had not finished after 254 since.

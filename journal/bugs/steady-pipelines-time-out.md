@@ -19,3 +19,6 @@ Cost: under a flood of lookups for writes, the newest get goes first after 2.5 s
 
 **Test.** `S3Line.KeepsItsOrderWhileTheOldestGetCanStillBeInTime`. It replaces a test with 160 real connections, which failed on a machine with five times too much load.
 That one needed a proxy in Python to pass 160 gets a second, which it probably could not.
+
+**The test's store needs the machine to itself.** The test failed once in CI, beside the five fault runs and eight simulators. Its 320 reads are in time only if the store serves about the 160 a second that it is set to.
+In four runs on a loaded machine, which passed, the store fell to between 54 and 97 in its worst second. That the failing run was starved so is inferred. The test is unchanged, and now runs alone.

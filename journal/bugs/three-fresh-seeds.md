@@ -39,3 +39,5 @@ and those from 12030000 had `--deputies`. The rest had no option.
 
 At 1dbb1a16, seed 13020097 had no recovery under a leader with one record of 58 bytes in flight, like those above. In 13013317, two nodes that had each led without writing
 [took the next stamp for a freeze](stalled-log-taken-for-freeze.md), it seems, and refused a write. That is open.
+
+At d774d786, 3 of 8,000 seeds with `--failing-minio` failed, and none of 20,000 without. 14002882 has an `UNKNOWN` with no excuse, and 14005883 and 14006755 no reachable leader in time. None has been traced.
