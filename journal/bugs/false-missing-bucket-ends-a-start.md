@@ -2,7 +2,7 @@
 
 State: fixed
 
-Cost: on MinIO, a new node takes 3 s to refuse a mistyped bucket, and one that has served waits for it without limit, and logs why
+Cost: on MinIO, a new node takes 3 s to refuse a mistyped bucket, or 5.3 s with several drives, and waits while one is away. A node that has served waits for it without limit, and logs why
 
 **Found by** model-made tests of MinIO's drives, whose nodes sometimes exited as they started.
 
@@ -15,7 +15,10 @@ A trial during which the bucket or the id went missing is repeated, where it use
 
 **What lost,** on paper. To retry inside the S3 client would cover the tools too, but would change how long every write of a running node may take. To have a new node wait for ever would hide a mistyped name.
 
-**What is left.** A node with no note in its cache directory still exits if the false answer lasts over 3 s, since a mistyped name gets the same. The tools ask once.
+**The first fix fell short.** A node with no note in its cache directory still exited if the false answer lasted over 3 s, and at once if the store only looked empty. `HiddenStoreGuard` now lets it do so only after a fresh
+and clean report of the drives, and no sooner than 20 s after a bad one.
 
-**Tests,** in `tests/e2e/durability/test_failed_drives.py`, where a proxy gives MinIO's answer: `test_a_bucket_that_goes_during_a_start_is_waited_for`, `test_a_new_node_asks_again_before_it_blames_its_bucket`
-and `test_a_drive_that_goes_during_the_trial_does_not_condemn_the_store`.
+**What is left.** With no sign of an absent drive, a false answer of over 3 s is just what a mistyped name gets. The tools ask once.
+
+**Tests,** in `tests/e2e/durability/test_failed_drives.py`, where a proxy gives MinIO's answer: `test_a_bucket_that_goes_during_a_start_is_waited_for`, `test_a_new_node_asks_again_before_it_blames_its_bucket`,
+`test_a_new_node_waits_for_a_store_that_absent_drives_may_hide` and `test_a_drive_that_goes_during_the_trial_does_not_condemn_the_store`.

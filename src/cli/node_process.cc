@@ -96,19 +96,17 @@ NodeProcess::NodeProcess(ServeOptions options)
   }
 }
 
-Error NodeProcess::JudgeRefusal(const Error& error, bool has_worked) {
+Task<Error> NodeProcess::JudgeRefusal(Error error, bool has_worked, HiddenStoreGuard& guard) {
   const Refusal refusal = store_->TakeRefusal();
+  const Error wrong_setting{ErrorCode::kInvalid, error.message};
   if (refusal == Refusal::kBucket && AbsenceIn(*store_) == Absence::kReported) {
-    if (!bucket_missed_at_) bucket_missed_at_ = Now();
-    if (has_worked || Now() < *bucket_missed_at_ + kBucketPatience) {
-      return {ErrorCode::kNotFound, error.message};
-    }
+    if (has_worked) co_return Error{ErrorCode::kNotFound, error.message};
+    co_return co_await guard.Judge(wrong_setting, kBucketPatience);
   }
-  if (refusal == Refusal::kNone || has_worked) return error;
-  return {ErrorCode::kInvalid, error.message};
+  co_return refusal == Refusal::kNone || has_worked ? error : wrong_setting;
 }
 
-Task<Result<Identity>> NodeProcess::CheckStore() {
+Task<Result<Identity>> NodeProcess::CheckStore(HiddenStoreGuard& guard) {
   // A node that has never served may have been given the wrong store, and must say so.
   const bool has_served = ConfirmedNote::IsIn(options_.cache.directory);
   Result<Identity> identity = co_await ReadIdentity(*store_);
@@ -118,19 +116,24 @@ Task<Result<Identity>> NodeProcess::CheckStore() {
     identity = co_await LoadIdentity(*store_);
   }
   if (identity.Is(ErrorCode::kNotFound)) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "the store {} holds no cluster: make one with `varve init`",
-                        Quoted(options_.store.url));
+    const Error empty = MakeError(ErrorCode::kUnavailable,
+                                  "the store {} holds no cluster: make one with `varve init`",
+                                  Quoted(options_.store.url));
+    co_return co_await guard.Judge(empty);
   }
   if (identity.Is(ErrorCode::kInvalid) && co_await IsHalfMadeOrEmptied(*store_)) {
     co_return Error{ErrorCode::kUnavailable, identity.error().message};
   }
-  if (identity.Is(ErrorCode::kUnavailable)) co_return JudgeRefusal(identity.error(), has_served);
+  if (identity.Is(ErrorCode::kUnavailable)) {
+    co_return co_await JudgeRefusal(identity.error(), has_served, guard);
+  }
   CO_RETURN_IF_ERROR(identity);
   Status tried = outwaits_misses ? kOk : co_await AwaitFirstRoot(*store_);
   if (tried.ok()) tried = co_await TryOutClusterStore(*store_);
   tried_out_ = tried.ok();
-  if (tried.Is(ErrorCode::kUnavailable)) co_return JudgeRefusal(tried.error(), /*has_worked=*/true);
+  if (tried.Is(ErrorCode::kUnavailable)) {
+    co_return co_await JudgeRefusal(tried.error(), /*has_worked=*/true, guard);
+  }
   std::ignore = store_->TakeRefusal();
   // Only a running node can make room. The store passed a trial when its cluster was made.
   if (tried.Is(ErrorCode::kFull)) {
@@ -176,10 +179,11 @@ Task<OldPeers*> NodeProcess::OpenTransport(Identity identity, std::unique_ptr<Li
 
 Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(store_, OpenStore(options_.store));
+  HiddenStoreGuard guard(*store_);
   const auto is_miss = [](const Error& error) { return error.code == ErrorCode::kNotFound; };
   CO_ASSIGN_OR_RETURN(
       const Identity identity,
-      co_await OutwaitOutage<Identity>(*store_, [this] { return CheckStore(); }, is_miss));
+      co_await OutwaitOutage<Identity>(*store_, [&] { return CheckStore(guard); }, is_miss));
   owned_store_.emplace(*store_, kIdentityName, identity.id);
   watches_.Spawn(WatchIdentity(*owned_store_, failure_));
   const Tuning tuning{

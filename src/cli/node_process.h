@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "catalog/identity.h"
+#include "cli/hidden_store.h"
 #include "cli/node_ports.h"
 #include "cli/serve_options.h"
 #include "cli/store_reach.h"
@@ -52,8 +53,8 @@ class NodeProcess {
  private:
   // Turns the store's failure into kNotFound if the node should ask again, and into kInvalid, which
   // a service does not try again, if the store refuses settings that have never worked.
-  Error JudgeRefusal(const Error& error, bool has_worked);
-  Task<Result<Identity>> CheckStore();
+  Task<Error> JudgeRefusal(Error error, bool has_worked, HiddenStoreGuard& guard);
+  Task<Result<Identity>> CheckStore(HiddenStoreGuard& guard);
   // The transport keeps what this gives alive.
   Task<OldPeers*> OpenTransport(Identity identity, std::unique_ptr<Listener> listener);
   Task<Status> CheckNote();
@@ -81,7 +82,6 @@ class NodeProcess {
   std::unique_ptr<Ledger> ledger_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<Server> server_;
-  std::optional<Instant> bucket_missed_at_;
   bool tried_out_ = false;
   mutable bool has_indexes_ = false;  // Those of later checkpoints load as they are picked up.
   bool draining_ = false;

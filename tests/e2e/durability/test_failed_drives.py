@@ -169,6 +169,25 @@ def test_a_new_node_asks_again_before_it_blames_its_bucket(stopped_node):
 
 
 @pytest.mark.parametrize("sign", ["NoSuchKey", "NoSuchBucket"])
+def test_a_new_node_waits_for_a_store_that_absent_drives_may_hide(stopped_node, sign):
+    def intercept(_, path):
+        if path.endswith("/storageinfo"):
+            return 200, b'{"Disks": [{"state": "ok"}, {"state": "ok"}, {"state": "offline"}]}'
+        lists = sign == "NoSuchKey" and "list-type" in path
+        return (200, b"<ListBucketResult/>") if lists else failure(404, sign)
+
+    def has_warned_twice():  # That takes 10 s.
+        assert stopped_node.process.poll() is None, stopped_node.log()
+        return stopped_node.log().count("drives are away") > 1
+
+    shutil.rmtree(stopped_node.cache_dir)
+    with started_behind(stopped_node, intercept) as proxy:
+        wait_until(has_warned_twice, "two warnings")
+        proxy.intercept = lambda *_: None
+        expect_to_serve(stopped_node)
+
+
+@pytest.mark.parametrize("sign", ["NoSuchKey", "NoSuchBucket"])
 def test_a_drive_that_goes_during_the_trial_does_not_condemn_the_store(stopped_node, sign):
     """Creates that land in the bare mount point all succeed."""
     away = threading.Event()
