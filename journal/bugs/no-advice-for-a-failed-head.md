@@ -12,4 +12,4 @@ Cost: none
 
 **Fix.** A 503 with no code gets the advice too.
 
-**Test.** `test_an_acknowledged_record_on_too_few_drives_is_explained_and_awaited`, which meets this case only by chance.
+**Tests.** `S3.LookThatFailsWithNoCodeGetsTheAdviceOnDrives`. `test_an_acknowledged_record_on_too_few_drives_is_explained_and_awaited` meets this case only by chance.

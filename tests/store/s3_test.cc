@@ -169,6 +169,11 @@ TEST(S3, LookFindsAbsentOnlyOnTheStoresOwn404ForTheKey) {
   }
 }
 
+TEST(S3, LookThatFailsWithNoCodeGetsTheAdviceOnDrives) {
+  const MockS3 server(Script{{.status = 503, .server = "MinIO"}});
+  EXPECT_THAT(Connect().Look("a"), HasSubstr("Bring that drive back"));
+}
+
 TEST(S3, LookIsHedgedAndRetried) {
   const MockS3 server(Script{{Response::kStall}, {404}, {503}, {404}});
   BlockingStore store = Connect();
