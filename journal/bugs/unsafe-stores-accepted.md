@@ -2,13 +2,14 @@
 
 State: fixed where a node can see the fault, and open where it cannot
 
-Cost: one more request to MinIO in each trial. Stores that were accepted are now refused, and a trial on a MinIO that does not sync needs `VARVE_ACCEPT_NO_JOURNAL=yes` too.
+Cost: one more request to MinIO in each trial. Stores that were accepted are now refused, and a trial on a MinIO that does not sync needs `VARVE_ACCEPT_NO_JOURNAL=yes` too. A key for MinIO needs `admin:ServerInfo`.
 
 **Found by** a model-made review of the manual, which only warned of them. Each row with a test was first shown with a real `init`, which exited with 0.
 
 | Store | What a node can see | Test |
 | --- | --- | --- |
 | MinIO without `MINIO_FS_OSYNC`, though `VARVE_S3_SYNCS` says that it syncs | `/minio/admin/v3/info` lists each server's variables. | `test_minio_is_asked_whether_it_syncs` |
+| The same, with a key that may not ask | The refusal. The command exits with 1 and names the permission. A running leader goes on. | `test_minio_that_does_not_sync_is_refused_by_a_key_that_may_not_ask` |
 | A second pool that the races miss | The list of drives counts the pools. | `test_a_second_pool_is_refused_though_no_race_shows_it`, with that list mocked |
 | Half parity, behind a proxy that drops the quorums | The same list gives the parity. MinIO gives its default there until it has read its settings, so the node asks for 5 s, and then exits with 1, not 2. | `test_half_parity_is_refused_behind_a_proxy_that_drops_the_quorums` |
 | MinIO with `/minio/` hidden | Its name, or its header on a missed `HEAD`. With virtual addressing, those paths are now asked of the endpoint's own host, which was tried once and has no test. | `Trial.RefusesAMinioWhoseProxyHidesItsLayout`, on a mock |
@@ -26,7 +27,8 @@ To refuse the second is therefore to refuse the first.
 That covers a disk that ignores flushes, an NFS server's export options and file system, which the protocol does not carry, an overlay of whose disk nothing else is mounted, a proxy that drops every sign
 of MinIO, and a tool that synchronises without a mark.
 
-Two more are left by choice. `admin:ServerInfo` is not demanded, since it shows a key all of MinIO's variables, and only those that are named like passwords or keys are hidden. And `VARVE_ACCEPT_NO_JOURNAL`
-stays, since a store must be served to be backed up. ZFS's `sync=disabled` was not tried, for want of ZFS.
+At first `admin:ServerInfo` was not demanded, since it shows a key all of MinIO's variables, and only those that are named like passwords or keys are hidden. But then the most careful keys had no check,
+and MinIO's default is the unsafe one. `VARVE_ACCEPT_NO_JOURNAL` stays, for whoever will not give that permission, and since a store must be served to be backed up.
+MinIO is not asked while a drive is away, and a passing failure of the question refuses nothing: the leader's next trial asks again. ZFS's `sync=disabled` was not tried, for want of ZFS.
 
-The `hidden layer` case and `test_minio_that_does_not_sync_is_refused_by_a_key_that_may_not_ask` are expected to fail.
+The `hidden layer` case is expected to fail.

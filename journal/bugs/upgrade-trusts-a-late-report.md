@@ -1,6 +1,6 @@
 # An upgrade lost the last writes, if MinIO hid them and reported no drive away
 
-State: fixed for read errors and for an outage that has just begun. Open if MinIO gives no sign, where no fix can exist.
+State: fixed for read errors, for an outage that has just begun, and for a report that is refused. Open if MinIO gives no sign, where no fix can exist.
 
 Cost: on a MinIO with several drives, 2.3 s more to close a log of 0.2.0 or earlier, or to succeed 0.3.0, even after its handover or in a store that it only made. Both wait while a drive keeps failing.
 
@@ -16,7 +16,9 @@ for over 2 s since the first. The same trial now loses nothing. A candidate wait
 The first fix spared the wait after a handover and in an empty log, as nothing seemed able to follow those. A tester of the fix hid the whole next epoch behind a proxy, and lost its write in 3 runs of 3.
 Now only latches spare the wait.
 
-**What is left.** A proxy may hide the report, or two outages that are too short to be reported may meet both misses. Every answer is then that of a sound store with a shorter log, which must be upgraded.
+A report that a proxy or a policy refuses [no longer passes for a clean one](hidden-store-taken-for-empty.md).
+
+**What is left.** A proxy may hide every sign that the server is MinIO, or two outages that are too short to be reported may meet both misses. Every answer is then that of a sound store with a shorter log, which must be upgraded.
 Nor can this release change what a node of 0.3.0 does.
 
 **Tests.** `test_an_upgrade_loses_no_hidden_epoch`, and `test_an_upgrade_loses_no_hidden_record`, whose case with no sign is expected to fail.

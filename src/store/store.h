@@ -159,6 +159,7 @@ class Store {
   // an object which it has shown. No trial can find that out. Call it once the store has answered.
   virtual Task<Status> CheckServer() { co_return kOk; }
 
+  // Fails with kUnavailable if a MinIO gives no account, which is not the same as a clean one.
   virtual Task<Result<DriveReport>> ReportDrives() { co_return DriveReport(); }
   // Fails with kUnavailable while the server reports a drive away, since it may then miss objects.
   // The report is no proof, so this is only for where no latch can be read.

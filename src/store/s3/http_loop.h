@@ -40,11 +40,12 @@ struct HttpResponse {
   std::string modified;         // When the object was written.
   std::string server;           // Its name for itself, if it gives one.
   bool has_request_id = false;  // S3 servers give one, and a proxy's own answer has none.
-  std::string error_code;    // MinIO names its error in a header, for want of a body, after a HEAD.
-  std::string expiration;    // When a lifecycle rule will delete the object, if one will.
-  std::string region;        // The bucket's, which Amazon gives with a redirect.
-  bool versioned = false;    // The bucket keeps what is deleted.
-  bool has_quorum = false;   // It is a health check of MinIO's.
+  std::string error_code;  // MinIO names its error in a header, for want of a body, after a HEAD.
+  std::string expiration;  // When a lifecycle rule will delete the object, if one will.
+  std::string region;      // The bucket's, which Amazon gives with a redirect.
+  bool versioned = false;  // The bucket keeps what is deleted.
+  // Of a health check of MinIO's, or zero. Unlike `quorum`, it may be that of the default parity.
+  int unsettled_quorum = 0;
   int quorum = 0;            // What a health check of MinIO's gives, or zero.
   Duration to_first_byte{};  // From when the request was sent.
   bool resent = false;       // libcurl sent it again, since its connection had died.

@@ -81,10 +81,18 @@ Status CheckPools(const nlohmann::json& storage) {
 }
 
 // Each server shows its variables, to a key that has admin:ServerInfo.
-Task<Status> CheckSyncSetting(S3Channel& channel) {
+Task<Status> CheckSyncSetting(S3Channel& channel, bool is_minio) {
   CO_ASSIGN_OR_RETURN(const bool accepted, AcceptsLossInPowerCut());
   if (accepted) co_return kOk;
-  const nlohmann::json info = JsonOf(co_await AskMinio(channel, "admin/v3/info"));
+  const S3Answer answer = co_await AskMinio(channel, "admin/v3/info");
+  if (is_minio && !answer.ok() && !answer.passing()) {
+    const Error doubt = LosesInPowerCut(
+        "MinIO does not show whether it has MINIO_FS_OSYNC=on, which by default it has not",
+        "Allow the key admin:ServerInfo, and let any proxy pass /minio/");
+    // No proof of a fault, so a leader whose key has expired goes on.
+    co_return Error{ErrorCode::kUnavailable, doubt.message};
+  }
+  const nlohmann::json info = JsonOf(answer);
   for (const nlohmann::json& server : FieldOf(info, "servers")) {
     const nlohmann::json variables = FieldOf(server, "minio_env_vars");
     const nlohmann::json value = FieldOf(variables, "MINIO_FS_OSYNC");
@@ -137,8 +145,24 @@ Task<Status> CheckStoreIsNotEmpty(S3Channel& channel, int64_t away) {
                       away);
 }
 
-// A lone drive needs no account, since it is one set and is not away. Nor can one be demanded of a
-// server that names no quorum, which need not be MinIO.
+// For a server whose answer to `list` named no drives. It fails for a MinIO, unless that has only
+// one. A proxy may have dropped MinIO's headers, but no other server guards that path and passes
+// its health check.
+Result<DriveReport> ReportUnlisted(ServerKind kind, const S3Answer& health, const S3Answer& list) {
+  const int to_write = health.http.unsettled_quorum;
+  if (to_write == 1) return DriveReport{.drives = 1, .away = health.ok() ? 0 : 1};
+  const bool withheld = health.ok() && (list.http.status == 403 || list.passing());
+  if (kind != ServerKind::kMinio && to_write == 0 && !withheld && list.http.status != 0) {
+    return DriveReport();
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "MinIO did not list its drives, so Varve cannot tell whether they are safe, or "
+                   "whether one is away, which can hide what was written. {}",
+                   list.passing()
+                       ? "Check that its servers are up"
+                       : "Allow the key admin:StorageInfo, and let any proxy pass /minio/");
+}
+
 Task<Status> CheckDrives(S3Channel& channel, ServerKind kind) {
   const S3Answer health = co_await AskMinio(channel, "health/cluster");
   const int to_write = health.http.quorum;
@@ -146,20 +170,10 @@ Task<Status> CheckDrives(S3Channel& channel, ServerKind kind) {
   const S3Answer answer = co_await AskMinio(channel, "admin/v3/storageinfo");
   const nlohmann::json storage = JsonOf(answer);
   const nlohmann::json drives = FieldOf(storage, "Disks");
-  if (drives.empty() && kind == ServerKind::kMinio && !health.http.has_quorum && !health.ok()) {
-    co_return Error{ErrorCode::kUnavailable,
-                    "the store is MinIO, but gave neither its health nor its drives, so Varve "
-                    "cannot tell whether it keeps acknowledged writes. Check that it is up, and "
-                    "let any proxy pass /minio/"};
-  }
-  if (drives.empty() && to_write > 1) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "MinIO has several drives but did not list them, so Varve cannot tell "
-                        "whether they keep acknowledged writes. {}",
-                        answer.passing()
-                            ? "Check that its servers are up"
-                            : "Allow the key admin:StorageInfo, and let any proxy pass "
-                              "/minio/admin/v3/storageinfo");
+  bool is_minio = true;
+  if (drives.empty()) {
+    CO_ASSIGN_OR_RETURN(const DriveReport report, ReportUnlisted(kind, health, answer));
+    is_minio = report.drives > 0;
   }
   CO_RETURN_IF_ERROR(CheckSets(drives));
   CO_RETURN_IF_ERROR(CheckPools(storage));
@@ -167,7 +181,7 @@ Task<Status> CheckDrives(S3Channel& channel, ServerKind kind) {
   const int64_t away = CountAway(drives);
   if (away > 0) co_return co_await CheckStoreIsNotEmpty(channel, away);
   // Only now, since the answer would wait 10 s for a server that is away.
-  co_return co_await CheckSyncSetting(channel);
+  co_return co_await CheckSyncSetting(channel, is_minio);
 }
 
 Status CheckSyncs(const S3Settings& settings, ServerKind kind) {
@@ -238,11 +252,11 @@ Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind) {
 Task<Result<DriveReport>> ReportDrivesOf(S3Channel& channel, ServerKind kind) {
   if (!MayBeMinio(kind)) co_return DriveReport();
   const S3Answer answer = co_await AskMinio(channel, "admin/v3/storageinfo");
-  // Whether a lasting refusal to list them will do is for CheckServerOf to say.
-  if (kind == ServerKind::kMinio && !answer.ok() && answer.passing()) {
-    co_return Error{ErrorCode::kUnavailable, "MinIO does not say whether all its drives are there"};
-  }
   const nlohmann::json drives = FieldOf(JsonOf(answer), "Disks");
+  if (drives.empty()) {
+    const S3Answer health = co_await AskMinio(channel, "health/cluster");
+    co_return ReportUnlisted(kind, health, answer);
+  }
   DriveReport report{.drives = std::ssize(drives), .away = CountAway(drives)};
   for (const nlohmann::json& drive : drives) {
     const nlohmann::json errors = FieldOf(FieldOf(drive, "metrics"), "totalErrorsAvailability");

@@ -80,14 +80,16 @@ def test_a_restored_cluster_is_known_though_its_origin_is_missing(
     assert (node.call("GET", "k"), bool(missed)) == (b"v", True)
 
 
-def init_over_hidden_store(proxy, store, drives):
+def init_over_hidden_store(proxy, store, drives, health=None):
     """All but a trial's objects are out of sight. `drives` answers the question about them."""
     written = []
 
     def intercept(method, path):
         if path.endswith("/storageinfo"):
             return drives
-        if "probes" in path or path.startswith("/minio/") or method == "POST":
+        if path.startswith("/minio/"):
+            return health
+        if "probes" in path or method == "POST":
             return None
         if "list-type" in path:
             return 200, b"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
@@ -105,6 +107,11 @@ def test_no_store_is_made_while_drives_are_away(proxy, proxied_store):
     assert (result.returncode, "drives are away" in result.stderr, written) == (1, True, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like an empty store")
 def test_no_store_is_made_over_a_hidden_one_by_a_key_that_cannot_ask(proxy, proxied_store):
     assert not init_over_hidden_store(proxy, proxied_store, failure(403, "AccessDenied"))[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another S3 server")
+def test_no_store_is_made_over_a_hidden_one_with_no_sign_of_minio(proxy, proxied_store):
+    no_route = failure(404, "NoSuchBucket")
+    assert not init_over_hidden_store(proxy, proxied_store, no_route, health=no_route)[1]

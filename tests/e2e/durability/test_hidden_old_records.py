@@ -15,7 +15,9 @@ NO_SIGN = pytest.mark.xfail(raises=AssertionError, reason="it looks just like a 
 
 
 @pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
-@pytest.mark.parametrize("account", ["late", "read errors", pytest.param("no sign", marks=NO_SIGN)])
+@pytest.mark.parametrize(
+    "account", ["late", "read errors", "refused", pytest.param("no sign", marks=NO_SIGN)]
+)
 def test_an_upgrade_loses_no_hidden_record(proxy, start_cluster, tmp_path, version, account):
     whole = Release(version, tmp_path) / "cut-short"
     early, late = split_off_last_slots(whole, tmp_path)
@@ -27,6 +29,8 @@ def test_an_upgrade_loses_no_hidden_record(proxy, start_cluster, tmp_path, versi
             missed.append(path)
         if not path.endswith("/storageinfo"):
             return None
+        if missed and account == "refused":
+            return 403, b""
         if missed:
             asked_at.append(time.monotonic())
         away = account == "late" and asked_at and asked_at[-1] > asked_at[0] + 2

@@ -101,6 +101,8 @@ def test_minio_is_asked_whether_it_syncs(tmp_path, setting):
     assert said == "" if setting == "on" else "MINIO_FS_OSYNC=on" in said
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/unsafe-stores-accepted.md")
 def test_minio_that_does_not_sync_is_refused_by_a_key_that_may_not_ask(minio):
-    assert complaint(VARVE_ACCEPT_NO_JOURNAL="no", **wait_until(key_allowed, "a key"))
+    key = wait_until(key_allowed, "a key")
+    assert "admin:ServerInfo" in complaint(VARVE_ACCEPT_NO_JOURNAL="no", **key)
+    key = key_allowed("admin:ServerInfo")
+    assert "answers before it syncs" in complaint(VARVE_ACCEPT_NO_JOURNAL="no", **key)

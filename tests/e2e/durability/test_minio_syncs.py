@@ -8,33 +8,22 @@ from harness import varve, wait_until
 from s3_proxy import failure
 
 
-@pytest.mark.parametrize(
-    ("sets", "status", "code"),
-    [
-        (["abc", "def"], 200, 2),
-        (["abc", "abc"], 200, 0),
-        pytest.param(
-            ["abc", "def"],
-            403,
-            2,
-            marks=pytest.mark.xfail(strict=True, reason="the key may not ask"),
-        ),
-    ],
-)
-def test_erasure_sets_must_share_their_servers(minio, proxy, sets, status, code):
+@pytest.mark.parametrize(("sets", "code"), [(["abc", "def"], 2), (["abc", "abc"], 0)])
+def test_erasure_sets_must_share_their_servers(minio, proxy, sets, code):
     drives = [
         {"endpoint": f"http://{server}:9000/drive{index}", "state": "ok", "set_index": index}
         for index, servers in enumerate(sets)
         for server in servers
     ]
-    proxy.answer(
-        "GET",
-        "/storageinfo",
-        status,
-        json.dumps({"Disks": drives} if status == 200 else {}).encode(),
-    )
-    result = varve("init", "--store", f"{minio}/sets-{status}-{code}", check=False)
+    proxy.answer("GET", "/storageinfo", 200, json.dumps({"Disks": drives}).encode())
+    result = varve("init", "--store", f"{minio}/sets-{code}", check=False)
     assert (result.returncode, "erasure sets" in result.stderr) == (code, code != 0)
+
+
+def test_erasure_sets_that_the_key_may_not_see_are_refused(minio, proxy):
+    proxy.answer("GET", "/storageinfo", 403, b"{}")
+    result = varve("init", "--store", f"{minio}/sets-unseen", check=False)
+    assert (result.returncode, "admin:StorageInfo" in result.stderr) == (1, True)
 
 
 def test_a_write_is_not_acknowledged_if_the_disk_fails_in_its_sync(
