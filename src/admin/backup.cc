@@ -226,6 +226,12 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
     CO_ASSIGN_OR_RETURN(backups, co_await RunStage(client, request, backups, stage, tally));
     if (CountOf(backups) > 0) break;
   }
+  if (!backups.unrivalled.ok()) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "the backup at {} is saved, but may not count if another ran at the same "
+                        "time, since {}",
+                        ts, backups.unrivalled.error().message);
+  }
   co_return BackupReport{ts, tally.counts};
 }
 
@@ -257,7 +263,7 @@ Task<Result<BackupReport>> Backup(client::Client& client, Store& store, BackupOp
   const Status still_owned = co_await owned.Check();
   if (still_owned.Is(ErrorCode::kCorrupt)) co_return still_owned.error();
   // Last, since a timestamp could fall below the horizon meanwhile.
-  co_await HealNewest(store);
+  co_await HealAll(store);
   co_return report;
 }
 

@@ -60,14 +60,14 @@ Task<Status> Retire(Store& store, std::vector<std::string> manifests) {
 }
 
 // Drives that are away can hide a rival's manifest, so then only the older manifests may go.
-Task<Status> SweepWhatIsSafe(Backups backups, std::vector<CheckpointRef> saved, Status whole) {
+Task<Status> SweepWhatIsSafe(Backups backups, std::vector<CheckpointRef> saved) {
   Store& store = *backups.checkpoint->storage().store;
-  if (whole.ok()) co_return co_await Sweep(backups.checkpoint);
+  if (backups.unrivalled.ok()) co_return co_await Sweep(backups.checkpoint);
   for (const CheckpointRef ref : saved) {
     if (ref.id >= backups.root.checkpoint.id) continue;
     CO_RETURN_IF_ERROR(co_await store.Delete({ManifestName(ref)}));
   }
-  co_return whole;
+  co_return backups.unrivalled;
 }
 
 // An older manifest is no mere garbage, since it would pass for the newest if a root were lost.
@@ -87,7 +87,7 @@ Task<Status> CheckRetired(Store& store, std::vector<CheckpointRef> saved, Checkp
 Task<Result<Backups>> Settle(Storage storage, Manifest manifest,
                              std::vector<std::string>& replaced) {
   for (;;) {
-    CO_ASSIGN_OR_RETURN(const Backups own, co_await LoadIfNewest(storage, manifest.ref));
+    CO_ASSIGN_OR_RETURN(Backups own, co_await LoadIfNewest(storage, manifest.ref));
     CO_ASSIGN_OR_RETURN(const bool swept, co_await SweepIfUnrivalled(own));
     if (swept) co_return own;
     // The next root hides this one, whoever ends up with it.
@@ -138,7 +138,7 @@ Task<Error> OvertakenOr(const Checkpoint& last, Error error) {
   co_return newest.Is(ErrorCode::kConflict) ? Overtaken() : error;
 }
 
-Task<Result<bool>> SweepIfUnrivalled(Backups backups) {
+Task<Result<bool>> SweepIfUnrivalled(Backups& backups) {
   const Storage& storage = backups.checkpoint->storage();
   const CheckpointRef own = backups.root.checkpoint;
   DriveWatch drives(*storage.store);
@@ -150,8 +150,9 @@ Task<Result<bool>> SweepIfUnrivalled(Backups backups) {
   const auto is_rival = [own](CheckpointRef ref) { return ref.id == own.id && ref != own; };
   if (std::ranges::any_of(saved, is_rival)) co_return false;
   if (whole.ok()) whole = co_await drives.AwaitFreshReport();
+  backups.unrivalled = whole;
   // Garbage that stays costs only room, so it fails no backup.
-  if (const Status swept = co_await SweepWhatIsSafe(backups, saved, whole); !swept.ok()) {
+  if (const Status swept = co_await SweepWhatIsSafe(backups, saved); !swept.ok()) {
     CO_RETURN_IF_ERROR(co_await CheckRetired(*storage.store, saved, own));
     spdlog::warn("some of the backup store's garbage stays for now: {}", swept.error().message);
   }
@@ -165,7 +166,10 @@ Task<Result<Backups>> Commit(Backups last, Manifest manifest) {
   Result<Backups> settled = co_await Settle(storage, manifest, replaced);
   const Timestamp ts = manifest.cut.time.ts;
   if (settled.Is(ErrorCode::kConflict) && ts > last.checkpoint->cut_ts()) {
-    CO_ASSIGN_OR_RETURN(const Backups newest, co_await LoadBackups(storage));
+    DriveWatch drives(*storage.store);
+    const Status whole = co_await drives.AwaitFreshReport();
+    CO_ASSIGN_OR_RETURN(Backups newest, co_await LoadBackups(storage));
+    newest.unrivalled = whole;
     const auto& pins = newest.checkpoint->manifest().cut.state.pins;
     if (newest.checkpoint->id() > manifest.ref.id && std::ranges::count(pins, ts, &Pin::ts) > 0) {
       settled = newest;

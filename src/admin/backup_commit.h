@@ -31,8 +31,8 @@ Task<Status> SaveInLittleRoom(const Checkpoint& last, const Manifest& next);
 Task<Error> OvertakenOr(const Checkpoint& last, Error error);
 
 // Deletes what these backups do not need. Gives false, and deletes nothing, if a rival's root may
-// yet replace theirs. Fails with kConflict if they are no longer the newest.
-Task<Result<bool>> SweepIfUnrivalled(Backups backups);
+// yet replace theirs. Fails with kConflict if they are no longer the newest. Sets `unrivalled`.
+Task<Result<bool>> SweepIfUnrivalled(Backups& backups);
 
 // Makes a saved manifest the one after `last`'s, which fails every other attempt that began there.
 // If it adds a backup, and another builds on that at once, this gives the other's.

@@ -26,6 +26,8 @@ Task<Result<ClusterId>> ClaimBackupStore(Store& store);
 struct Backups {
   Root root;
   std::shared_ptr<const Checkpoint> checkpoint;
+  // After a commit: why the store may have hidden a rival, whose root could yet replace this one.
+  Status unrivalled = kOk;
 };
 
 // Fails with kCorrupt, naming the object, if the store has lost either. Older roots do not matter.

@@ -22,20 +22,27 @@ constexpr Duration kFullPassInterval = 5min;
 constexpr Duration kSlowInterval = 60s;
 // MinIO drops what its queue of 100,000 heals cannot hold, so older objects are asked for slowly.
 constexpr size_t kNewest = 10'000;
+constexpr size_t kNewestInALonePass = 50'000;
 constexpr Duration kOlderPause = 50ms;
 
+Task<bool> CanHeal(Store& store) {
+  const Result<DriveReport> report = co_await store.ReportDrives();
+  co_return report.ok() && report->can_heal();
+}
+
 // An upload that was cut short can fail every look, so a failure does not hold up the rest.
-Task<Status> AskForEach(Store& store, size_t most) {
+Task<Status> AskForEach(Store& store, size_t most, size_t at_full_speed = kNewest) {
   CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, co_await store.List("", "", Lane::kBulk));
   std::ranges::sort(objects, std::greater(), &ObjectInfo::modified);
   objects.resize(std::min(most, objects.size()));
   Status asked = kOk;
   for (size_t i = 0, failed = 0; i < objects.size(); ++i) {
-    if (i >= kNewest) co_await Sleep(kOlderPause);
+    if (i >= at_full_speed) co_await Sleep(kOlderPause);
     const Result<bool> look = co_await store.Exists(objects[i].name, Lane::kBulk);
     if (look.ok()) continue;
     asked = MakeError(look.error().code, "{} of {} looks failed, the last at {}: {}", ++failed,
                       objects.size(), objects[i].name, look.error().message);
+    if (!co_await CanHeal(store)) break;
   }
   co_return asked;
 }
@@ -100,9 +107,9 @@ Task<Status> DriveWatch::AwaitFreshReport() {
   co_return kOk;
 }
 
-Task<> HealNewest(Store& store) {
-  const Result<DriveReport> report = co_await store.ReportDrives();
-  if (report.ok() && report->can_heal()) WarnIfFailed(co_await AskForEach(store, kNewest));
+Task<> HealAll(Store& store) {
+  if (!co_await CanHeal(store)) co_return;
+  WarnIfFailed(co_await AskForEach(store, SIZE_MAX, kNewestInALonePass));
 }
 
 Task<> HealAfterOutages(Store& store, std::function<bool()> leading) {

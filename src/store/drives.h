@@ -15,7 +15,8 @@ class DriveWatch {
  public:
   explicit DriveWatch(Store& store) : store_(store) {}
 
-  // Fails with kUnavailable if a drive is reported away, or has had an error since the last check.
+  // Fails with kUnavailable if there is no report, or a drive is away, or has had an error since
+  // the last check.
   Task<Status> Check();
   // Keeps checking for as long as MinIO may take to report a drive. A lone one hides nothing.
   Task<Status> AwaitFreshReport();
@@ -26,8 +27,8 @@ class DriveWatch {
 };
 
 // An object that MinIO wrote while drives were away may have no redundancy, and it gets that back
-// only when it is asked for, once all have returned. This asks for the store's newest objects.
-Task<> HealNewest(Store& store);
+// only when it is asked for, once all have returned. This asks for each, newest first.
+Task<> HealAll(Store& store);
 
 // While this node leads, keeps asking for every object, and more often for the newest. It starts
 // over after each outage of a drive that MinIO reports.

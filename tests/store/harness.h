@@ -98,6 +98,11 @@ class BlockingStore {
     return loop_.Run(AsTask(std::move(future)));
   }
 
+  template <typename T>
+  auto Run(Task<T> task) {
+    return loop_.Run(std::move(task));
+  }
+
   Status TryOut() { return loop_.Run(TryOutStore(*store_)); }
   Status Create(const std::string& name, std::string_view bytes, Lane lane = Lane::kLog) {
     return Wait(store_->Create(name, Bytes::Copy(bytes), lane));

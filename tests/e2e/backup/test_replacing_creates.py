@@ -77,9 +77,8 @@ def test_a_slow_first_backup_replaces_no_backup_store(serve, proxy, tmp_path):
     expect_restores(serve, node, tmp_path / "restored")
 
 
-@pytest.fixture
-def restored_value(serve, proxy, tmp_path):
-    """After a slow backup's root has replaced that of a rival, which could not see its manifest."""
+def test_a_backup_that_a_hidden_rival_replaces_does_not_report_success(serve, proxy, tmp_path):
+    """A slow backup's root replaces that of a rival, which could not see its manifest."""
     node = serve()
     command = ("backup", "--node", node.address, "--to", BACKUPS)
     varve(*command)
@@ -93,19 +92,14 @@ def restored_value(serve, proxy, tmp_path):
     with held(proxy, "PUT", "/roots/", *command), running_proxy() as other:
         other.store, other.intercept = proxy.store, hide_manifests
         node.call("PUT", "key", "quick")
-        varve(*command)
+        quick = varve(*command, check=False)
     varve("verify", "--store", BACKUPS)
     varve("restore", "--from", BACKUPS, "--store", tmp_path / "restored")
-    return serve(tmp_path / "restored").call("GET", "key")
-
-
-def test_two_backups_leave_their_store_whole_while_drives_are_away(restored_value):
-    assert restored_value in (b"slow", b"quick")
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/two-backups-replace-a-root.md")
-def test_the_later_of_two_backups_is_kept_while_drives_are_away(restored_value):
-    assert restored_value == b"quick"
+    restored = serve(tmp_path / "restored").call("GET", "key")
+    assert restored == b"quick" or (restored, quick.returncode) == (b"slow", 1), quick
+    assert "may not count" in quick.stderr
+    varve(*command)
+    expect_restores(serve, node, tmp_path / "again")
 
 
 @pytest.mark.parametrize("after", ["/probes/bid-", "/backups/backup"])

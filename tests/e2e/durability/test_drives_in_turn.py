@@ -287,12 +287,13 @@ def test_a_backup_heals_what_a_drive_missed_of_the_last(pool, start_cluster, tmp
     varve(*command)
     with drives.away(0):
         for _ in range(3):
-            varve(*command)
+            assert "is saved, but" in varve(*command, check=False).stderr
         time.sleep(NOTICE_SECONDS)
     written = drives.objects(2, "backups/roots")
 
     def is_healed_by_a_backup():
-        varve(*command)
+        result = varve(*command, check=False)
+        assert result.returncode == 0 or "is saved, but" in result.stderr, result
         return wait_for(lambda: written <= drives.objects(0, "backups/roots"), seconds=10)
 
     wait_until(is_healed_by_a_backup, "healing")

@@ -102,7 +102,9 @@ def test_a_backup_sweeps_nothing_on_a_doubtful_listing(proxy, start_cluster, tmp
     varve("init", "--store", tmp_path / "store")
     node = start_cluster(1, store=tmp_path / "store").leader()
     proxy.intercept = failing_reads_of("manifests")
-    result = varve("backup", "--node", node.address, "--to", f"s3://{BUCKET}/{uuid.uuid4().hex}")
+    command = ("backup", "--node", node.address, "--to", f"s3://{BUCKET}/{uuid.uuid4().hex}")
+    result = varve(*command, check=False)
+    assert (result.returncode, "is saved, but" in result.stderr) == (1, True), result
     assert "garbage stays for now: a drive of MinIO's is failing" in result.stderr
 
 
