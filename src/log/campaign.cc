@@ -69,13 +69,18 @@ Task<Status> Campaign::Claim() {
   const auto claim_exists = tailer_.next_is_unmarked() && tailer_.tail_is_proved()
                                 ? Future<Result<bool>>::Ready(false)
                                 : store_.Exists(ClaimName(cluster_, epoch_.number), Lane::kLog);
+  // On a slow store, the tailer's last look for it is some requests old.
+  const auto rival_started = tailer_.tail().last_start < epoch_.number - 1
+                                 ? store_.Exists(StartName(cluster_, epoch_.number - 1), Lane::kLog)
+                                 : Future<Result<bool>>::Ready(false);
   // A listing can add nothing to what a mark has shown.
   if (!tailer_.next_is_unmarked() && !PLANTED_BUG("lost_record_taken_for_tail")) {
     CO_RETURN_IF_ERROR(co_await tailer_.LookBeyond());
   }
   PAUSE_POINT("election.before_claim");
   CO_ASSIGN_OR_RETURN(const bool taken, co_await claim_exists);
-  if (taken || tailer_.next() != end || tailer_.has_gap()) co_return kOk;
+  CO_ASSIGN_OR_RETURN(const bool needless, co_await rival_started);
+  if (taken || needless || tailer_.next() != end || tailer_.has_gap()) co_return kOk;
 
   // A second copy could replace the claim of a rival that had already read its own back (L8).
   stage_ = Stage::kClaimSent;
@@ -126,14 +131,18 @@ Task<Status> Campaign::Seal() {
   const Future<Status> gate_closed = Start(scope, CloseGate(end, latches));
   const std::string door = DoorName(cluster_, epoch_.number);
   const Future<Result<bool>> door_exists = store_.Exists(door, Lane::kLog);
+  // A rival may have replaced the claim while this node read on, and needs the rounds to itself.
+  const Future<Status> claim_checked =
+      stage_ == Stage::kPastDoor ? Start(scope, CheckClaim()) : Future<Status>::Ready(kOk);
   const auto stamping = Start(scope, tailer_.StampUnconfirmed());
   CO_ASSIGN_OR_RETURN(const std::vector<Bytes> skipped, co_await ReadSkippedClaims(end));
   CO_ASSIGN_OR_RETURN(const bool ends, co_await EndsAt(end));
   if (stage_ == Stage::kClaimed) {
     CO_ASSIGN_OR_RETURN(const bool shut, co_await door_exists);
     stage_ = shut && !PLANTED_BUG("door_ignored") ? Stage::kLost : Stage::kPastDoor;
-    if (stage_ == Stage::kLost) co_return kOk;
   }
+  CO_RETURN_IF_ERROR(co_await claim_checked);
+  if (stage_ != Stage::kPastDoor) co_return kOk;
   if (!ends && !PLANTED_BUG("sealed_before_claim")) co_return Dispute(end);
   CO_RETURN_IF_ERROR(co_await gate_closed);
   CO_ASSIGN_OR_RETURN(const std::vector<Bytes> stamps, co_await stamping);

@@ -32,10 +32,18 @@ class Contender {
     return {box_.objects(), {StoreOp::kCreate, std::move(object), name_}, fate};
   }
 
-  // Reads the log to its end, and begins the campaign or goes on with it.
   void Stand() {
+    ReadToTheEnd();
+    Run();
+  }
+
+  void ReadToTheEnd() {
     while (*box_.Run(tailer_.Poll()) == Tailer::Found::kMore) {
     }
+  }
+
+  // Begins the campaign, or goes on with it.
+  void Run() {
     if (!campaign_) campaign_.emplace(*store_, kCluster, roots_, tailer_, name_, "");
     run_ = Start(tasks_, campaign_->Run());
     box_.RunFor(kSettlingTime);
@@ -163,6 +171,17 @@ TEST_F(CampaignTest, FollowsAStartThatLandsJustBeforeItsClaim) {
   EXPECT_THAT(node_.applied(), ElementsAre(2, 3));
 }
 
+TEST_F(CampaignTest, SparesARivalThatHasStartedSinceTheLogWasRead) {
+  SimStore::Trap start = rival_.Trap(start_);
+  rival_.Stand();
+  node_.ReadToTheEnd();
+  Release(start);
+  EXPECT_EQ(*rival_.Finish(), Outcome::kWon);
+  node_.Run();
+  EXPECT_EQ(*node_.Finish(), Outcome::kLost);
+  EXPECT_FALSE(objects_.Read(ClaimName(kCluster, 3)));
+}
+
 TEST_F(CampaignTest, ConfirmsNothingByAStartThatWasPassedOver) {
   SimStore::Trap start = node_.Trap(start_);
   node_.Stand();
@@ -247,6 +266,20 @@ TEST_F(CampaignOnAReplacingStore, IsLostAtAShutDoor) {
   EXPECT_EQ(*node_.Finish(), Outcome::kWon);
   Release(rivals_claim_);
   EXPECT_EQ(*rival_.Finish(), Outcome::kLost);
+}
+
+// With latches it would enter a round beside that write, and so take the round from the rival.
+TEST_F(CampaignOnAReplacingStore, WritesNoDoorIfItsClaimWasReplacedWhileItReadOn) {
+  SimStore::Trap claim = node_.Trap(claim_);
+  node_.Stand();
+  Write(first_);
+  Release(claim);
+  ASSERT_EQ(*node_.Finish(), Outcome::kReadOn);
+  Release(rivals_claim_);
+  const SimStore::Trap door = node_.Trap(door_, Fate::kNormal);
+  node_.Stand();
+  EXPECT_EQ(*node_.Finish(), Outcome::kOverwritten);
+  EXPECT_THAT(door.caught(), IsEmpty());
 }
 
 TEST_F(CampaignOnAReplacingStore, IsNotWonWithAClaimThatWasReplacedNorByASecondCopyOfIt) {
