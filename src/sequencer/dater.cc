@@ -17,6 +17,8 @@ constexpr Duration kSecondOpinion = 200ms;
 // The steady clock may gain one part in this many on a wall clock, so a later reading bounds a span
 // less tightly.
 constexpr int kGainDivisor = 100;
+// The timeline itself allows for that gain on a lower bound that is this old.
+constexpr Duration kUsualAge = 2 * kClockGrain * kGainDivisor;
 
 bool Overlap(Lead a, Lead b) { return a.least <= b.most && b.least <= a.most; }
 
@@ -55,8 +57,13 @@ void Dater::Close(ClusterTime from, ClusterTime until, Duration leap) {
   const Each<Lead> known = {Known(kNodes), Known(kStore)};
   const Timeline::Span span{
       .from = from.ts, .until = until.ts, .steady = {-until.gained, -from.gained}, .leap = leap};
+  const Duration age = before_ ? until.steady() - before_read_from_ : 0s;
+  before_read_from_ =
+      open_.empty() ? from.steady() : open_.front().span.until + open_.front().span.steady.least;
   open_.push_back({span, until.ts + (before_ ? kSecondOpinion : 0s),
-                   until.steady() + (before_ ? kSettling : 0s), before_.value_or(known)});
+                   until.steady() + (before_ ? kSettling : 0s),
+                   std::max<Duration>(age - kUsualAge, 0s) / kGainDivisor,
+                   before_.value_or(known)});
   before_ = known;
 }
 
@@ -69,7 +76,7 @@ bool Dater::Settle(ClusterTime now, bool more, Timeline& timeline) {
     changed |= timeline.Add(span);
   };
   for (; !open_.empty(); open_.pop_front()) {
-    auto& [span, due_reading, due_steady, before, after] = open_.front();
+    auto& [span, due_reading, due_steady, drift, before, after] = open_.front();
     const auto [nodes, store] = after;
     const bool due = store_heard_after_ >= due_reading && now.steady() >= due_steady;
     if (!nodes || !store || (more && !due)) break;
@@ -80,6 +87,11 @@ bool Dater::Settle(ClusterTime now, bool more, Timeline& timeline) {
     const Duration slowest = std::min({nodes->most, store->most, -span.steady.least});
     const Duration fastest = std::max({nodes->least, store->least, -span.steady.most});
     if (fastest > slowest + kClockTolerance) REACHED("clock.at_odds");
+    // After a long pause or stall, a lead may have fallen since it was read.
+    for (const auto& [witness, later] : {std::pair(kNodes, *nodes), std::pair(kStore, *store)}) {
+      Duration& least = before[witness].least;
+      least = std::clamp(later.least, least - drift, least);
+    }
     const auto [date, by_store] = Between(before, {*nodes, *store});
     span.date = date + span.steady;
     span.store = by_store + span.steady;

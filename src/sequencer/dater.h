@@ -44,6 +44,7 @@ class Dater {
     // It waits for a reading of the store's clock from after the one, and until the other.
     Timestamp due_reading;
     Timestamp due_steady;
+    Duration drift{};  // What the steady clock may have gained since `before`, beyond the usual.
     Each<Lead> before;
     Each<std::optional<Lead>> after;
   };
@@ -61,6 +62,7 @@ class Dater {
   Each<std::optional<Lead>> last_reading_;
   // What was known when the last span was closed.
   std::optional<Each<Lead>> before_;
+  Timestamp before_read_from_;  // By the steady clock.
   Timestamp store_heard_after_;
 };
 
