@@ -41,9 +41,9 @@ else()
   add_test(NAME Simulation.FixedSeeds COMMAND varve-sim --jobs 4 --count 3000 --require-branches)
   add_test(NAME Simulation.FailingMinio
            COMMAND varve-sim --jobs 1 --count 500 --failing-minio 71002596)
-  add_test(NAME Simulation.LargeCluster COMMAND varve-sim --nodes 256 3)
+  add_test(NAME Simulation.LargeCluster COMMAND varve-sim --nodes 256 --most-events 32000000 3)
   set_tests_properties(Simulation.FailingMinio Simulation.LargeCluster PROPERTIES COST 100)
-  # It takes 11 minutes of one core. All of its bounds are in simulated time.
+  # It takes about 10 minutes of one core. Its bound is on events, so that load cannot fail it.
   set_tests_properties(Simulation.LargeCluster PROPERTIES TIMEOUT 3600)
 endif()
 file(STRINGS failed-seeds.txt failed_seeds REGEX "^[0-9]+$")

@@ -1,22 +1,41 @@
 # The seed with 256 nodes outlasted the test runner's timeout
 
-State: open
+State: fixed
 
-Cost: that test may take an hour of real time, where it had 15 minutes
+Cost: that test takes about 10 minutes of one core
 
 **Found by** CI, twice.
 
-**How it showed.** `Simulation.LargeCluster` was stopped after 900 s. Left to run, it passes every check.
+**How it showed.** `Simulation.LargeCluster` was stopped after 900 s. Between f5c8a4c4 ("before") and 18f0dbf1 ("after") it had gone from 233 to 646 CPU seconds, and from 10 epochs to 25.
+The timeout was raised, which a model-made review did not accept without a comparison.
 
-| Commit | CPU seconds | Simulated seconds | Faults | Epochs | Events, millions |
-| --- | --- | --- | --- | --- | --- |
-| f5c8a4c4 | 233 | 28 | 81 | 10 | 8.5 |
-| 18f0dbf1 | 646 | 49 | 116 | 25 | 18.4 |
+**Cause.** Chance. Any change to the schedule redraws the faults, and the earlier draw was a light one.
 
-**Cause.** The seed now draws a longer run. A profile showed no one function at fault.
+| Why an epoch began | Before | After |
+| --- | --- | --- |
+| It was the first | 1 | 1 |
+| Every node lost its power | 3 | 10 |
+| The leader handed over, though no follower's complaint made it | 4 | 8 |
+| It followed another fault of the leader's | 1 | 2 |
+| The claim before it made no leader | 1 | 4 |
 
-**What was done.** The runner's timeout was raised for this test. Its seed, load and checks are the same.
+The same plan was run with other schedules, by giving the stage another seed. The first of each list is the test's own.
 
-**What is left.** Nobody has traced whether the further epochs are chance, or come from the changes to elections between those commits. Several seeds on both would tell.
-A model-made review did not accept the new timeout without that comparison. With up to seven nodes, sweeps have 0.33 epochs for each fault both before and after.
-With 64 nodes, 15 seeds took 219 CPU seconds before, and had not finished after 254 since.
+| | Before | After |
+| --- | --- | --- |
+| Epochs | 10, 11, 22 | 25, 13, 12 |
+| Events, millions | 8.5, 16.8, 21.0 | 18.4, 18.8, 20.3 |
+
+| Seeds | Commit | Epochs | For each fault | Events for each fault | For each simulated second | Seeds with more epochs than on the other commit |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 to 60, with 32 nodes | Before | 306 | 0.29 | 37,500 | 34,600 | 24 |
+| | After | 316 | 0.31 | 40,200 | 34,600 | 24 |
+| 1 to 20, with 64 nodes | Before | 172 | 0.41 | 119,200 | 99,600 | 11 |
+| | After | 145 | 0.36 | 108,100 | 91,300 | 8 |
+
+**A false lead.** Those 80 seeds took 494 CPU seconds before, and 839 after. Some end with the loss of a whole panel, whose events are not counted. A coin decides whether it reboots, which is the costlier case,
+and it did so once before and nine times after. The 65 seeds that had no such ending took 356 s and 362 s.
+
+**Fix.** The test fails beyond 32 million events, which is what 900 s allowed at the speed of the last run that passed. The timeout stays at an hour, and only ends a hang.
+
+**Test.** `Simulation.LargeCluster`.

@@ -13,15 +13,17 @@ Cost: none
 | 5307493a | 8000853 | [No reachable leader in time](failover-takes-thirty-requests.md). With records of 197 bytes, the handover's own batch took 12 s. | [Fixed](state-makes-every-batch-late.md) |
 | e6fe9c4c | 1805, 2967 | `UNKNOWN` with no excuse, under leaders whose records hold 88 and 64 bytes. A batch with the cluster's state then takes seconds. In the second, that seems to change the timeline each time, so that it never ends. Real records hold 1 MiB. | [Fixed](state-makes-every-batch-late.md) |
 | 1cc23592 | 9100133, 9101044 | The same, with records of 53 and 67 bytes | [Fixed](state-makes-every-batch-late.md) |
-| 1cc23592 | 9100249, 9103158, 9103407 | No reachable leader in time, on a slow store | Open |
-| 1cc23592 | 9101631 | A thawed leader, whose successor's claim may have been out of sight, refused requests for 10 s before it gave up | Open |
+| 1cc23592 | 9100249, 9103158, 9103407 | No reachable leader in time, on a slow store | Not traced |
+| 1cc23592 | 9101631 | A thawed leader, whose successor's claim may have been out of sight, refused requests for 10 s before it gave up | Not traced |
+
+The last four pass on a new build of 1cc23592, with or without either option, though 9100133 fails there. They probably came from another build, and count as open.
 
 At f5c8a4c4, 18 of 60,000 seeds from 12000000 failed, and one of the next few thousand. None lost a write. The 5,000 from 12015000 and from 12040000 had `--failing-minio`,
 and those from 12030000 had `--deputies`. The rest had no option.
 
 | Seeds | Failure |
 | --- | --- |
-| 12042049 | **`LATEST` missed a write whose deadline had passed.** Both nodes' wall clocks were fast, and the leader was frozen with its clock more than once. |
+| 12042049 | **`LATEST` missed a write whose deadline had passed.** Both nodes' wall clocks were fast, and the leader was frozen with its clock more than once. [Fixed.](freeze-that-sets-clocks-right.md) |
 | 12014840 | **Dates were up to 6 s too new,** after every node's clock was set back. [Fixed.](pause-ends-a-dispute.md) |
 | 12005938 | **A date was 0.7 s too old,** on a lone node with a wrong clock, after a freeze. [Fixed.](disputed-dates-are-guessed.md) |
 | 12015241 | **An age did not count from after its connection's past.** [The check was wrong.](age-check-misses-a-step.md) |
@@ -31,8 +33,8 @@ and those from 12030000 had `--deputies`. The rest had no option.
 | 12016811 | `UNKNOWN` behind a batch in tiny records. [Fixed](state-makes-every-batch-late.md). |
 | 12043156 | `NOLEADER` at a candidate that had lost. [Fixed](candidate-sleeps-through-a-rival.md). |
 | 12003668 | `LAGGING` while [an unreadable claim](smaller-refusals.md) kept every node from leading for two minutes. Open. |
-| 12046241 | `UNKNOWN` in a failover of two leases. A held record landed just before the claim, and the leader confirmed more, whose lease the candidate then had to wait out. Open. |
-| 12018362 | A read timed out while the store hid tables. The checker seems to count that only if a newer checkpoint exists. Open. |
+| 12046241 | `UNKNOWN` in a failover of two leases. A held record landed just before the claim, and the leader confirmed more, whose lease the candidate then had to wait out. The leader froze at 10.2 s, the claim came at 12.2 s and the lead at 14.4 s. Open. |
+| 12018362 | A read timed out after 5.5 s, for 3.4 s of which the store failed its requests or hid its tables. The checker does not count that time toward a timeout. Open. |
 | 12040580 | `STEPDOWN` passed over a node from which the store hid a record. That is right, but the simulator's recorder does not note a false miss of the watch's `HEAD`. Open. |
 
 **Test.** None but the seeds.
@@ -40,4 +42,16 @@ and those from 12030000 had `--deputies`. The rest had no option.
 At 1dbb1a16, seed 13020097 had no recovery under a leader with one record of 58 bytes in flight, like those above. In 13013317, two nodes that had each led without writing
 [took the next stamp for a freeze](stalled-log-taken-for-freeze.md), it seems, and refused a write. That is open.
 
-At d774d786, 3 of 8,000 seeds with `--failing-minio` failed, and none of 20,000 without. 14002882 has an `UNKNOWN` with no excuse, and 14005883 and 14006755 no reachable leader in time. None has been traced.
+At d774d786, 3 of 8,000 seeds with `--failing-minio` failed, and none of 20,000 without.
+
+| Seeds | Failure |
+| --- | --- |
+| 14005883, 14006755 | No reachable leader in time. [Fixed.](rivals-spoil-a-slow-campaign.md) |
+| 14002882 | `UNKNOWN`, while every write to the store was sent twice for 4.5 s. A latch whose write was sent twice is never used, since the late copy could lower it (L12). So the leader ran out of marks, and wrote no record until that ended. The wait is right, but the recorder notes no trouble for such a write. Open. |
+
+At 1a0c5b05, these refusals had no excuse. Each seems to be a bug that is known and open.
+
+| Seeds | Failure |
+| --- | --- |
+| 15018304 with `--deputies`, 15026793 | With deputies, [a node that had lost the store refused an age](smaller-refusals.md). |
+| 15027039 with `--deputies` | A node that had started amid a long failover [took it for a freeze](stalled-log-taken-for-freeze.md). |

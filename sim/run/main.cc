@@ -24,6 +24,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
                  "Run seeds that this divides twice, and compare their traces")
       ->check(CLI::PositiveNumber);
   app.add_option("--most-failures", options.most_failures, "Stop after this many failures");
+  app.add_option("--most-events", options.most_events, "Fail a seed that takes more events");
   app.add_flag("--require-branches,--require-probes", options.require_branches,
                "Fail if some marked branch is never reached");
   app.add_flag("--excuses", options.show_excuses, "Print what excused each kind of error");

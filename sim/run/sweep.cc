@@ -52,6 +52,10 @@ void Add(Tally& tally, const RunReport& report) {
           report.trace) {
     report.violations.emplace_back("the seed does not replay");
   }
+  if (report.totals.events > options.most_events) {
+    report.violations.push_back(fmt::format("it takes {} events, and {} are allowed",
+                                            report.totals.events, options.most_events));
+  }
   Add(tally, report);
   for (const std::string& violation : report.violations | std::views::take(3)) {
     fmt::print("seed {}: {:.1000}\n", seed, violation);

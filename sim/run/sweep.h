@@ -19,6 +19,8 @@ struct SweepOptions {
   // Print what excused each kind of error.
   bool show_excuses = false;
   size_t most_failures = 20;
+  // A seed fails if it takes more events. Unlike a timeout, this is the same on every machine.
+  uint64_t most_events = UINT64_MAX;
 };
 
 // Runs each seed in a process of its own, so that a crash or a hang is one more failure. Prints the
