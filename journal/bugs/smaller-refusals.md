@@ -12,8 +12,5 @@ Model-made tests and reviews found these. Two more are fixed: [a restore with fe
 | With deputies, a follower that has lost the store refuses ages. Only the store's date shows a freeze of the whole panel. To take the panel's word is the planted bug `age_dated_by_deputies`. | `WithDeputies.OpenBugAFollowerThatHasLostTheStoreRefusesAges` |
 | With two nodes, a cut and a stall that begin together depose the leader. A refused link and a log that stands still are also all that shows its death. | `CostlyElection.OpenBugFollowsACutAndAShortStallInAClusterOfTwo` |
 | `UPGRADE` misses a paused old node if the leader has only just started, and [never heard of it](upgrade-forgets-old-node.md). To refuse for a node's first 10 s was not built, since a rolling upgrade sends its `UPGRADE` just then. | `test_leader_that_has_just_started_refuses_an_upgrade_too` |
-| With a password, [a running tool is locked out](login-locks-client-out.md) once its nodes advertise other names | `test_a_running_tool_follows_a_node_that_advertises_another_name` |
 | A leader that is paused for over a quarter of its lease can be replaced. It looks dead, and a longer wait would slow every real failover. | `ShortPause.OpenBugMovesTheLead` |
 | With a drive of MinIO down, a half-written claim or start leaves no leader. A candidate must read each claim that it skips, to know that it is durable (L6). | `CostlyElection.OpenBugWaitsForTheUnreadableClaimOfADeadCandidate` |
-
-[A patch](../patches/tool-follows-a-renamed-node.patch) cures the locked-out tool. It has had no test of a forged referral.

@@ -30,6 +30,15 @@ Error RefusalOf(Error error, const Credentials& credentials) {
   return error;
 }
 
+// The refusal ends with "ADDRESS (proof PROOF)".
+std::optional<std::string> ReferralIn(std::string_view refusal, const LoginTerms& terms,
+                                      std::string_view password) {
+  const std::string_view claim = refusal.substr(0, refusal.rfind(" (proof "));
+  const std::string_view address = claim.substr(claim.rfind(' ') + 1);
+  if (!refusal.ends_with(terms.ReferralProof(password, address) + ")")) return std::nullopt;
+  return std::string(address);
+}
+
 }  // namespace
 
 void Connection::Send(std::span<const std::string_view> words, ReplyHandler handler,
@@ -82,13 +91,15 @@ void Connection::Dial() {
 }
 
 void Connection::Greet(const Request& request,
-                       absl::AnyInvocable<Status(std::string_view)> on_reply) {
+                       absl::AnyInvocable<Status(std::string_view)> on_reply,
+                       absl::AnyInvocable<void(const Error&)> on_error) {
   std::string bytes;
   AppendRequest(bytes, std::vector<std::string_view>(request.begin(), request.end()));
   stream_->Write(bytes);
-  auto handler = [this,
-                  on_reply = std::move(on_reply)](const Result<std::string_view>& reply) mutable {
+  auto handler = [this, on_reply = std::move(on_reply),
+                  on_error = std::move(on_error)](const Result<std::string_view>& reply) mutable {
     if (!stream_) return;  // It was dropped first.
+    if (!reply.ok() && on_error) on_error(reply.error());
     const Status taken = reply.ok() ? on_reply(*reply) : reply.error();
     if (!taken.ok()) refusal_ = RefusalOf(taken.error(), credentials_);
   };
@@ -113,8 +124,11 @@ Status Connection::Prove(std::string_view challenge_reply) {
     CheckCluster();
     return kOk;
   };
+  const auto note_referral = [this, terms](const Error& error) {
+    referral_ = ReferralIn(error.message, terms, credentials_.password);
+  };
   Greet({"LOGIN", terms.client_challenge, terms.address, terms.ClientProof(credentials_.password)},
-        check);
+        check, note_referral);
   return kOk;
 }
 

@@ -64,6 +64,9 @@ class Connection : private Stream::Handler {
   const std::string& address() const { return address_; }
   size_t unanswered() const { return waiting_.size(); }
 
+  // The address that the node advertises in place of this one, if it has proved that in a refusal.
+  const std::optional<std::string>& referral() const { return referral_; }
+
  private:
   struct Copy {
     Request read;
@@ -82,7 +85,8 @@ class Connection : private Stream::Handler {
 
   void Dial();
   // Sends a request ahead of those that are held, which all fail if it does.
-  void Greet(const Request& request, absl::AnyInvocable<Status(std::string_view)> on_reply);
+  void Greet(const Request& request, absl::AnyInvocable<Status(std::string_view)> on_reply,
+             absl::AnyInvocable<void(const Error&)> on_error = nullptr);
   void LogIn();
   Status Prove(std::string_view challenge_reply);
   void CheckCluster();
@@ -107,8 +111,9 @@ class Connection : private Stream::Handler {
   Instant silent_since_;
   Instant alive_at_ = kLongAgo;  // When the node last answered on another connection.
   uint64_t queued_bytes_ = 0;
-  uint64_t arrived_bytes_ = 0;       // Of those, as far as is known.
-  std::optional<Error> refusal_;     // Why this connection can never work.
+  uint64_t arrived_bytes_ = 0;    // Of those, as far as is known.
+  std::optional<Error> refusal_;  // Why this connection can never work.
+  std::optional<std::string> referral_;
   std::optional<std::string> held_;  // Requests that wait for the login, and the cluster's check.
   ReplyFramer framer_;
   std::string partial_reply_;

@@ -38,6 +38,11 @@ void NodeList::Learn(const std::string& address) {
   if (std::ranges::count(nodes_, address, &Node::address) == 0) nodes_.push_back({address});
 }
 
+void NodeList::LearnAdvertised(const std::string& address) {
+  Learn(address);
+  credentials_.advertised.insert(address);
+}
+
 size_t NodeList::BestAfter(size_t node) const {
   size_t best = (node + 1) % size();
   for (size_t step = 2; step <= size(); ++step) {
@@ -57,6 +62,7 @@ Task<Result<std::vector<NodeEntry>>> NodeList::Ask(size_t node, Duration timeout
   const Future<Result<Bytes>> about = connection.Call({"INFO", "varve"}, timeout);
   const Result<Bytes> listed = co_await connection.Call({"NODES"}, timeout);
   nodes_[node].health = Health::kSilent;
+  if (const auto& referral = connection.referral()) LearnAdvertised(*referral);
   CO_ASSIGN_OR_RETURN(const Bytes text, co_await about);
   CO_RETURN_IF_ERROR(listed);
   CO_ASSIGN_OR_RETURN(const Info info, ParseInfo(text.view()));
@@ -67,10 +73,7 @@ Task<Result<std::vector<NodeEntry>>> NodeList::Ask(size_t node, Duration timeout
   }
   CO_ASSIGN_OR_RETURN(std::vector<NodeEntry> members, ParseNodes(listed->view()));
   nodes_[node].health = info.lagging() ? Health::kLagging : Health::kFresh;
-  for (const NodeEntry& member : members) {
-    Learn(member.address);
-    credentials_.advertised.insert(member.address);
-  }
+  for (const NodeEntry& member : members) LearnAdvertised(member.address);
   co_return members;
 }
 

@@ -38,6 +38,7 @@ class NodeList {
   };
 
   void Learn(const std::string& address);
+  void LearnAdvertised(const std::string& address);
   size_t BestAfter(size_t node) const;
   // Notes the node's health, and learns the nodes that it lists.
   Task<Result<std::vector<NodeEntry>>> Ask(size_t node, Duration timeout);

@@ -14,7 +14,8 @@ from release_data import Release
 from rig.delay import delayed
 from rig.nodes import BINARY
 from rig.ports import LOOPBACK
-from stand_in import serving
+from stand_in import Relay, serving
+from varve._login import proof as prove
 
 PASSWORD = "correct-horse"
 ANSWERS = {"agreeable": b"+OK\r\n", "like an old node": b"-NOAUTH Authentication required.\r\n"}
@@ -104,7 +105,6 @@ def test_a_running_client_follows_a_node_that_advertises_another_name(start_clus
         assert db.now() > 0
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="journal/bugs/login-locks-client-out.md")
 def test_a_running_tool_follows_a_node_that_advertises_another_name(start_cluster, password_file):
     options = {"password_file": password_file, "client_options": {"password": PASSWORD}}
     [node] = start_cluster(1, **options).nodes
@@ -119,6 +119,47 @@ def test_a_running_tool_follows_a_node_that_advertises_another_name(start_cluste
     if tool.returncode != 0:
         pytest.fail(complaint.decode())
     assert wait_until(lambda: node.call("GET", "second")) == b"2"
+
+
+@pytest.mark.parametrize("forged", ["nothing", "password", "address", "challenge", "proof"])
+def test_a_tool_follows_only_a_true_referral_and_gives_a_stranger_there_nothing(
+    start_cluster, password_file, free_port, forged
+):
+    options = {"password_file": password_file, "client_options": {"password": PASSWORD}}
+    [node] = start_cluster(1, **options).nodes
+    elsewhere, referrals = f"{LOOPBACK}:{free_port}", []
+
+    def refusal(challenge):
+        true = {"password": PASSWORD, "address": elsewhere, "challenge": challenge.decode()}
+        signed = true | {forged: "other"}
+        terms = f"ours {signed['challenge']} {signed['address']}"
+        proof = "" if forged == "proof" else prove(signed["password"].encode(), "moved", terms)
+        referrals.append(proof)
+        return f"-UNAVAILABLE this is not that node, but {elsewhere} (proof {proof})\r\n".encode()
+
+    class Refer(Relay):
+        def handle(self):
+            with contextlib.suppress(ConnectionError):
+                while header := self.rfile.readline():
+                    _, *terms = (self.read_word() for _ in range(int(header[1:])))
+                    self.wfile.write(refusal(terms[0]) if terms else b"$4\r\nours\r\n")
+
+    command = [BINARY, "import", "-q", "--node", node.address, "--password-file", password_file]
+    with (
+        stranger_at(free_port, b"$6\r\ntheirs\r\n") as heard,
+        subprocess.Popen(command, stdin=subprocess.PIPE) as tool,
+    ):
+        tool.stdin.write(b'{"key": "first", "value": "1"}\n')
+        tool.stdin.flush()
+        wait_until(lambda: node.call("GET", "first"), "the first row")
+        node.stop()
+        with serving(Refer, node.port):
+            tool.communicate(b'{"key": "second", "value": "2"}\n')
+    assert (tool.returncode, bool(referrals), bool(heard)) == (1, True, forged == "nothing")
+    assert PASSWORD.encode() not in heard
+    assert heard.count(b"*") == heard.count(b"LOGIN")
+    # Each proof is for the stranger's address, so no node would take it.
+    assert heard.count(b"*4") == heard.count(elsewhere.encode())
 
 
 def test_a_challenge_is_good_for_one_proof(nodes, connect):
