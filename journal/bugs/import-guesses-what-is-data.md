@@ -44,11 +44,11 @@ The closing fence is now skipped under `--decoration keep` too. Otherwise it wou
 One wider rule, such as "a key with a blank or with no letter or digit", would have caught most of these, and stopped at `New York` or `€`.
 
 **What cannot be known.** `id,Indonesian` under `id,name` is, byte for byte, both a row and the header of another table, so it
-stops. The same is true of `ID,Indonesia`, and of any other row. The line is drawn at the exact name, so a second header that changes the
-key column's case and renames the others is data. Likewise, in a file of one column, free text such as `See below` is a key.
+stops. The same is true of `ID,Indonesia`, and of any other row. The line was drawn at the exact name, and
+[later](import-stores-words-as-keys.md) at that name in any case. In a file of one column, free text such as `See below` can be a key.
 
 **Other ways to save a file.** Three samples were saved in 131 ways. None lost a row or gained one. Each gave the clean result, the
-cells and columns as typed, or a message with its line. An empty file of JSON Lines prints "Imported 0 rows", since an empty export is sound.
+cells and columns as typed, or a message with its line.
 
 **Tests.** `test_a_row_is_not_lost_for_resembling_the_header`, `test_a_line_that_may_not_be_data_is_for_the_user_to_settle` and
 `test_whatever_is_skipped_is_reported` in `tests/e2e/transfer/test_import_export.py`. Release 0.2.0 fails 18 of their first 20 cases.

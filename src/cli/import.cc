@@ -32,10 +32,10 @@ Result<transfer::ImportReport> ImportRows(const Options& options, transfer::RowP
   Result<transfer::ImportReport> report = RunTask(transfer::Import(
       options.cluster.nodes, std::move(credentials), batcher, progress ? &*progress : nullptr));
   if (progress) progress->Erase();
-  if (report.ok() && lines.piped() && lines.line() == 0 && !options.partial) {
+  if (report.ok() && lines.line() == 0 && !options.partial) {
     return Error{ErrorCode::kInvalid,
-                 "nothing came through the pipe, so the program before it may have failed. If it "
-                 "can rightly have no rows, give --partial"};
+                 "the input is empty, so the program that wrote it may have failed. If it can "
+                 "rightly have no rows, give --partial"};
   }
   return report;
 }
@@ -93,7 +93,7 @@ Action DefineImport(CLI::App& command) {
             "For a CSV row such as ---- or (3 rows)");
   command.add_option("--prefix", options->prefix, "Put this before every key")->type_name("TEXT");
   command.add_flag("--partial", options->partial,
-                   "Accept an export that lacks its last row, or an empty pipe");
+                   "Accept an export that lacks its last row, or empty input");
   command.add_flag("--quiet,-q", options->quiet, "Show no progress");
   return [options] { return ImportAndReport(*options); };
 }

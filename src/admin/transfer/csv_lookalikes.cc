@@ -59,7 +59,7 @@ bool HasLetter(std::string_view text) { return std::ranges::any_of(text, absl::a
 
 bool HasDigit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
 
-bool HasCapital(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isupper); }
+bool IsInName(char byte) { return absl::ascii_isalpha(byte) || byte == '_'; }
 
 bool IsNumber(std::string_view text) {
   return HasDigit(text) && text.find_first_not_of("0123456789+-.,/: ") == std::string_view::npos;
@@ -116,13 +116,16 @@ bool LooksLikeHeader(Cells cells, Cells names, size_t key_index, const std::stri
 bool HintsAtHeader(Cells cells, Cells names, size_t key_index, const KeyStyles& keys,
                    bool starts_block) {
   if (key_index >= cells.size()) return false;
+  if (SameName(cells[key_index], names[key_index])) return true;
+  const bool opens_with_words = starts_block && std::ranges::none_of(cells, IsNumber);
   if (keys.IsFirstWord(cells[key_index])) {
+    const std::string& key = cells[key_index];
+    if (opens_with_words && HasLetter(key) && std::ranges::all_of(key, IsInName)) return true;
     return std::ranges::any_of(cells, [&](const std::string& cell) {
       return !cell.empty() && std::ranges::any_of(names, std::bind_front(SameName, cell));
     });
   }
-  return starts_block && std::ranges::none_of(cells, IsNumber) &&
-         std::ranges::any_of(cells, [&](const std::string& cell) {
+  return opens_with_words && std::ranges::any_of(cells, [&](const std::string& cell) {
            return &cell != &cells[key_index] && SameName(cell, names[key_index]);
          });
 }
@@ -173,16 +176,11 @@ bool KeyStyles::RulesOut(std::string_view words) const {
 
 void KeyStyles::Add(std::string_view key) {
   empty_ = false;
-  any_has_capital_ |= HasCapital(key);
   all_have_digits_ &= HasDigit(key);
 }
 
 bool KeyStyles::IsFirstWord(std::string_view key) const {
   return !empty_ && all_have_digits_ && !HasDigit(key);
-}
-
-bool KeyStyles::StandsOut(std::string_view text) const {
-  return !empty_ && (all_have_digits_ || (!any_has_capital_ && HasCapital(text)));
 }
 
 }  // namespace varve::transfer

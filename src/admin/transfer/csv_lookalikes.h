@@ -49,21 +49,21 @@ class KeyStyles {
 
   // Whether it has no digit, though every key has one.
   bool IsFirstWord(std::string_view key) const;
-  // Whether a word stands out: every key has a digit, or none has a capital as it does.
-  bool StandsOut(std::string_view text) const;
   // Whether several words, alone on their line, are too unlike the keys to pass for one.
   bool RulesOut(std::string_view words) const;
 
  private:
   bool empty_ = true;
-  bool any_has_capital_ = false;
   bool all_have_digits_ = true;
 };
 
 // Weaker signs than those above, for which no record is skipped.
 
-// Whether it holds some column's name and the first key that is a word, or it starts a block of
-// rows, holds no number, and names the key column in another cell.
+// Whether the record may be a header. Any of these will do:
+// - Its key is the key column's name, in any case.
+// - It has the first key that is a word, and some column's name.
+// - It starts a block of rows and holds no number, and either names the key column in another
+//   cell, or has the first key that is a word, spelled only with letters and underscores.
 bool HintsAtHeader(Cells cells, Cells names, size_t key_index, const KeyStyles& keys,
                    bool starts_block);
 

@@ -144,8 +144,10 @@ Status CsvParser::TakeRecord(Cells cells, uint64_t line, bool barred, FileRows& 
     if (std::ranges::equal(filled, header_.names, SameName)) gap_ = Gap::kNone;
     return kOk;
   }
-  const bool may_head_table = std::exchange(gap_, Gap::kNone) == Gap::kWide && !keys_.empty() &&
-                              headers_.choice != Choice::kKeep &&
+  const Gap gap = std::exchange(gap_, Gap::kNone);
+  const bool set_apart =
+      gap == Gap::kWide || (gap == Gap::kNone && printed_ && printed_->rules_only_headers());
+  const bool may_head_table = set_apart && !keys_.empty() && headers_.choice != Choice::kKeep &&
                               decoration_.choice != Choice::kKeep;
   ASSIGN_OR_RETURN(FileRow row, MakeRow(cells, line));
   RETURN_IF_ERROR(NoteKey(row));
@@ -171,11 +173,8 @@ Result<bool> CsvParser::IsData(Cells record, uint64_t line, bool barred) {
   const Cells cells = WithoutEmptyEnd(record);
   if (cells.empty()) return false;
   const Cells names = header_.names;
-  const bool names_key = header_.key_index < cells.size() &&
-                         SameName(cells[header_.key_index], key_column_) &&
-                         keys_.StandsOut(cells[header_.key_index]);
   if (headers_.choice != Choice::kKeep &&
-      (names_key || LooksLikeHeader(cells, names, header_.key_index, key_column_))) {
+      LooksLikeHeader(cells, names, header_.key_index, key_column_)) {
     if (!std::ranges::equal(cells, names, SameName)) return MayBeHeader(line);
     const bool several = names.size() - std::ranges::count(names, "") > 1;
     if (!several || !std::ranges::equal(cells, names)) {

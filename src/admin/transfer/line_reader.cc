@@ -36,8 +36,7 @@ Result<LineReader> LineReader::Open(const std::string& path) {
   if (!file.valid() || fstat(file.number(), &facts) != 0) {
     return MakeError(ErrorCode::kInvalid, "cannot read {}: {}", path, SystemMessage());
   }
-  return LineReader(std::move(file), S_ISREG(facts.st_mode) ? facts.st_size : 0,
-                    S_ISFIFO(facts.st_mode) || S_ISSOCK(facts.st_mode));
+  return LineReader(std::move(file), S_ISREG(facts.st_mode) ? facts.st_size : 0);
 }
 
 Result<std::optional<std::string_view>> LineReader::Next(bool within_row) {

@@ -36,12 +36,10 @@ class LineReader {
   uint64_t offset() const { return dropped_bytes_ + start_; }
   // Zero unless it is a regular file.
   uint64_t file_bytes() const { return file_bytes_; }
-  // Whether another program writes the input.
-  bool piped() const { return piped_; }
 
  private:
-  LineReader(Descriptor file, uint64_t file_bytes, bool piped)
-      : file_(std::move(file)), file_bytes_(file_bytes), piped_(piped) {}
+  LineReader(Descriptor file, uint64_t file_bytes)
+      : file_(std::move(file)), file_bytes_(file_bytes) {}
 
   Result<size_t> MeasureLine();
   Status Fill();
@@ -49,7 +47,6 @@ class LineReader {
   Descriptor file_;
   Descriptor interrupt_{eventfd(0, EFD_CLOEXEC)};
   uint64_t file_bytes_;
-  bool piped_;
   std::string buffer_;
   size_t start_ = 0;
   uint64_t dropped_bytes_ = 0;

@@ -33,6 +33,7 @@ Result<std::optional<PrintedTable>> PrintedTable::Of(const CsvHeader& header,
   table.framed_ = header.names.front().empty() || rule.ends_with('+') || rule.ends_with('|');
   table.margins_ = !header.unpadded;
   table.markdown_ = rule.find('|') != std::string_view::npos;
+  table.rules_only_headers_ = table.markdown_ && rule.find('+') == std::string_view::npos;
   const auto escapes_bar = [](const std::string& name) { return name.ends_with('\\'); };
   if (table.markdown_ && std::ranges::any_of(header.names, escapes_bar)) {
     return BadLine(header.line, "a column's name holds a bar, or ends in a backslash. Rename it");

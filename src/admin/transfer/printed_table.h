@@ -23,6 +23,8 @@ class PrintedTable {
 
   // Markdown draws its rules and totals with a row's bars. A shell gives those only to data.
   bool markdown() const { return markdown_; }
+  // Whether a rule comes only below a header, and is no part of a frame.
+  bool rules_only_headers() const { return rules_only_headers_; }
 
  private:
   // Whether a shell has marked one of these untrimmed cells as going on below, or broken off in it.
@@ -34,6 +36,7 @@ class PrintedTable {
   bool framed_ = false;  // A bar ends each row.
   bool margins_ = false;
   bool markdown_ = false;
+  bool rules_only_headers_ = false;
   bool row_is_open_ = false;  // The last one lacked its closing bar, as Markdown allows.
 };
 

@@ -188,6 +188,19 @@ def test_import_refuses_an_export_that_was_cut_between_rows(source, lines):
     varve("import", "--partial", source, input=cut)
 
 
+def test_import_refuses_the_empty_file_of_a_killed_export(source, tmp_path):
+    rows = tmp_path / "rows"
+    rows.touch()
+    with rows.open() as stdin:
+        refusals = [
+            varve("import", source, rows, check=False),
+            varve("import", source, stdin=stdin, check=False),
+        ]
+    assert [(done.returncode, "--partial" in done.stderr) for done in refusals] == [(2, True)] * 2
+    varve("export", source, "--prefix=no such key", rows)
+    assert varve("import", source, "--partial", rows).stdout == "Imported 0 rows.\n"
+
+
 def test_exports_may_be_joined_and_reordered_but_each_needs_its_end(source):
     first, second, *_, last = varve("export", source).stdout.splitlines(keepends=True)
     varve("import", source, input=last + second + first + first + last)

@@ -227,11 +227,8 @@ def test_a_row_of_totals_is_skipped_or_kept_as_told(tool, prefix, choice, extra)
 
 
 ONLY_DATA = {
-    "a country's code": ("id\nIN\nID\nIE\n", "ID IE IN"),
-    "that code beside a name": ("id,name\nID,Indonesia\nId,Freud\n", "ID Id"),
     "columns' names in other columns": ("id,country,port,kind\n2,ID,Jakarta,Port\n", "2"),
     "those names exactly": ("id,language,port,kind\n2,id,Jakarta,port\n", "2"),
-    "that code beside years": ("id,2025,2026\nID,281,283\n", "ID"),
     "a column's name as a key": ("id,name\nname,name\n", "name"),
     "punctuation beside text": ("id,name\n-,minus\n#f00,red\n7,---\n", "#f00 - 7"),
 }
@@ -258,6 +255,19 @@ IN_DOUBT = {
     ),
     "the key column's name": ("id,name\nid,Indonesian\n", 2, {"--headers=keep": "id"}),
     "another header among numbers": ("id,a\n1,x\nID,b\n", 3, {"--headers=keep": "1,ID"}),
+    "a country's code": ("id\nIN\nID\nIE\n", 3, {"--headers=keep": "ID,IE,IN"}),
+    "that code beside a name": (
+        "id,name\nID,Indonesia\nId,Freud\n",
+        2,
+        {"--headers=keep": "ID,Id"},
+    ),
+    "that code beside years": ("id,2025,2026\nID,281,283\n", 2, {"--headers=keep": "ID"}),
+    "another header written like the keys": ("id,a\nUK,x\nID,b\n", 3, {"--headers=keep": "ID,UK"}),
+    "a header of other names below a gap": (
+        "id,a\n1,x\n\nsku,b\n1,7\n",
+        4,
+        {"--headers=keep": "1,sku"},
+    ),
     "free text among numbers": (
         "id\n1\nSee below\n2\n",
         3,
@@ -370,8 +380,8 @@ def test_a_line_that_may_not_be_data_is_for_the_user_to_settle(tool, prefix, nam
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/import-stores-words-as-keys.md")
-@pytest.mark.parametrize("data", ["id,a\nUK,x\nID,b\n", "id\nhull\nSee below\n"])
-def test_another_header_or_free_text_among_keys_that_are_words_is_not_stored(tool, prefix, data):
+def test_free_text_among_keys_that_are_words_is_not_stored(tool, prefix):
+    data = "id\nhull\nSee below\n"
     assert tool("import", "--key=id", "--prefix", prefix, data=data, check=False).returncode == 2
 
 
@@ -411,6 +421,20 @@ def test_a_header_with_other_columns_cannot_be_skipped(tool, prefix):
     data = "id,from,to\n1,Hull,York\nid,to,from\n2,York,Hull\n"
     done = tool("import", "--key=id", "--headers=skip", "--prefix", prefix, data=data, check=False)
     assert (done.returncode, list(stored(tool, prefix))) == (2, ["1"])
+
+
+@pytest.mark.parametrize(
+    ("data", "keys"),
+    [
+        ("id|a\n1|x\n2|y\n(2 rows)\nsku|b\n1|7\n", ["1", "2"]),
+        ("| id | a |\n|---|---|\n| hull | x |\n| sku | b |\n|---|---|\n| hull | 7 |\n", ["hull"]),
+        ("id\nIN\nID\nIE\n", ["IN"]),
+    ],
+)
+def test_a_faint_header_is_neither_stored_nor_skipped(tool, prefix, data, keys):
+    options = "--key=id", "--headers=skip", "--decoration=skip", "--prefix", prefix
+    done = tool("import", *options, data=data, check=False)
+    assert (done.returncode, list(stored(tool, prefix))) == (2, keys)
 
 
 @pytest.mark.parametrize("line", [1, 3, 900])

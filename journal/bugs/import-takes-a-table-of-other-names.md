@@ -1,0 +1,15 @@
+# `import` took a second table with other names for rows of the first
+
+State: fixed where a gap or a Markdown rule sets it apart. [The rest](import-stores-words-as-keys.md) has no sign.
+
+Cost: a real row that looks so takes `--headers keep`
+
+**Found by** a model-made test of the tools.
+
+**How it showed.** After `id,port` and `1,Hull` came a blank line, `sku,qty` and `1,7`. The key `sku` was stored and row 1 overwritten, with exit code 0. So it was for two queries of `psql -A`, and two Markdown tables with no gap.
+
+**Cause.** A header needed a name in common with the first, or both a gap above and a rule below.
+
+**Fix.** The import stops at a row with no number below a gap, if it has the first key with no digit, and that is one word. Without that last condition it stopped at real rows of a double-spaced table. In a Markdown table it stops at any row above a rule.
+
+**Tests.** `test_a_faint_header_is_neither_stored_nor_skipped` and `test_a_line_that_may_not_be_data_is_for_the_user_to_settle`.
