@@ -13,8 +13,11 @@ namespace {
 
 constexpr Duration kRenewalCheckInterval = 1s;
 constexpr Duration kTrialPatience = 10s;
+// Well within the time that a peer gives a link to prove itself.
+constexpr Duration kWaitBeforeGoodbye = 2s;
 
-// Shows a peer a certificate, and says goodbye. A peer that accepts it then closes in good order.
+// Shows a peer a certificate, waits, and says goodbye. A peer that accepts it then closes in good
+// order. One that refuses it sends an alert or, if it runs 0.3.0, closes before the goodbye.
 class Trial final : private Stream::Handler {
  public:
   Trial(const Address& peer, const TlsContextPtr& tls) : peer_(peer), stream_(*this, peer, tls) {}
@@ -25,11 +28,16 @@ class Trial final : private Stream::Handler {
  private:
   void OnOpen() override {
     shown_ = true;
+    leaving_.Spawn(SayGoodbyeLater());
+  }
+  Task<> SayGoodbyeLater() {
+    co_await Sleep(kWaitBeforeGoodbye);
+    said_goodbye_ = true;
     stream_.EndOutput();
   }
   void OnData(std::string_view /*bytes*/) override {}
   bool OnEndOfInput() override {
-    accepted_ = true;
+    accepted_ = said_goodbye_;
     return false;
   }
   void OnClose(const Error& reason) override {
@@ -43,8 +51,10 @@ class Trial final : private Stream::Handler {
   const Address peer_;
   Promise<Status> verdict_;
   bool shown_ = false;
+  bool said_goodbye_ = false;
   bool accepted_ = false;
   Stream stream_;
+  TaskScope leaving_;
 };
 
 Task<Status> TryWithPeers(TlsContextPtr renewed, std::vector<Address> peers) {

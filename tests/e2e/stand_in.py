@@ -57,9 +57,9 @@ class _Server(socketserver.ThreadingTCPServer):
 
 
 @contextlib.contextmanager
-def serving(handler, port=0):
-    with _Server(("127.0.0.1", port), handler) as server:
-        server.address = f"127.0.0.1:{server.server_address[1]}"
+def serving(handler, port=0, host="127.0.0.1"):
+    with _Server((host, port), handler) as server:
+        server.address = f"{host}:{server.server_address[1]}"
         threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
         try:
             yield server

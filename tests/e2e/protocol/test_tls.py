@@ -167,6 +167,35 @@ def test_a_certificate_is_not_taken_up_if_only_its_own_node_trusts_it(rotation):
     wait_until(lambda: "use the renewed" in node.log()[before:])
 
 
+def test_a_peer_that_closes_with_no_alert_has_refused_a_certificate(secured, certify):
+    """So a node of 0.3.0 does."""
+    cluster, _ = secured
+    node, files = cluster.nodes[0], certify("old", host="IP:127.0.0.1,IP:127.0.0.2")
+    peer = cluster.add_node(advertise="127.0.0.2", never_lead=True, **files)
+    wait_until(lambda: len(node.call("NODES")) == 2, "both to join")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(files["tls_cert"], files["tls_key"])
+
+    def greet_and_close(connection, *_):
+        incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        session = context.wrap_bio(incoming, outgoing, server_side=True)
+        with contextlib.suppress(OSError):
+            while not outgoing.pending and incoming.write(connection.recv(MIB)):
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    session.do_handshake()
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+            connection.sendall(outgoing.read())
+            connection.shutdown(socket.SHUT_WR)
+            while connection.recv(MIB):
+                pass
+
+    with serving(greet_and_close, peer.peer_port, "127.0.0.2"):
+        new = certify("new")
+        texts = {option: new[option].read_text() for option in ("tls_cert", "tls_key")}
+        assert not outcome_of_renewal(node, **texts)
+    assert "refuses the new one" in node.log()
+
+
 def test_an_authority_is_replaced_in_three_steps(rotation):
     *nodes, new = rotation
     assert all(add_authority(node, new) for node in nodes)
