@@ -62,6 +62,7 @@ struct Client {
   Callback on_progress;
   int64_t id;
   std::string name;
+  std::string refused_name;  // The end of the last one that it has asked for since, in vain.
   std::string address;
   std::string_view last_command = "NULL";
   const Instant connected_at = Now();

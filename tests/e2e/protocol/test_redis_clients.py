@@ -130,6 +130,25 @@ def test_a_transaction_that_is_sent_again_is_not_said_to_have_failed(port, conne
     assert connect(port).pipeline(name, *transaction)[-1].word == "UNKNOWN"
 
 
+@pytest.mark.parametrize(
+    "name",
+    [
+        "require-multi:watches=2:require-watch",
+        "require-watch:require-multi",
+        "with a space:require-multi:require-watch",
+        "long" * 70 + ":require-multi:require-watch",
+    ],
+    ids=["apart", "reversed", "spaced", "long"],
+)
+def test_both_guards_hold_in_any_order_and_in_a_refused_name(port, connect, key, name):
+    wire = connect(port)
+    wire("CLIENT", "SETNAME", name)
+    alone, *_, unwatched = wire.pipeline(("SET", key, 1), ["MULTI"], ("SET", key, 2), ["EXEC"])
+    assert wire("GET", key) is None
+    assert (alone.word, unwatched.word) == ("UNKNOWN", "UNKNOWN")
+    assert wire.pipeline(("CLIENT", "SETNAME", "plain"), ("SET", key, 3)) == ["OK", "OK"]
+
+
 @pytest.mark.parametrize("name", ["require-multi", "checkout:require-multi:require-watch"])
 def test_the_name_can_require_a_multi_of_each_plain_write(port, connect, key, name):
     wire = connect(port)

@@ -88,6 +88,11 @@ Status CheckName(std::string_view name) {
   return Invalid("Client names cannot contain spaces, newlines or special characters.");
 }
 
+void Rename(Client& client, std::string_view name) {
+  client.name = name;
+  client.refused_name.clear();
+}
+
 struct HelloOptions {
   std::optional<std::string_view> user;
   std::string_view password;
@@ -142,7 +147,7 @@ Status RunHello(Call call) {
     call.reply.Fail("NOAUTH log in first, or send HELLO <proto> AUTH default <password>");
     return kOk;
   }
-  if (options.name) call.client.name = *options.name;
+  if (options.name) Rename(call.client, *options.name);
   call.reply.set_protocol(static_cast<Protocol>(*version));
   DescribeServer(call.client, call.reply);
   return kOk;
@@ -185,7 +190,7 @@ Status RunReset(Call call) {
   Client& client = call.client;
   client.multi.reset();
   client.watches = {};
-  client.name.clear();
+  Rename(client, "");
   client.read_only = false;
   client.wants_other_database = false;
   client.logged_in = false;
@@ -196,14 +201,17 @@ Status RunReset(Call call) {
 
 Status RunClient(Call call) {
   Arguments arguments(call.request, 1);
-  std::string& name = call.client.name;
+  const std::string& name = call.client.name;
   if (arguments.left() == 1 && arguments.Take("id")) {
     call.reply.Integer(call.client.id);
   } else if (arguments.left() == 1 && arguments.Take("getname")) {
     name.empty() ? call.reply.Nil() : call.reply.Bulk(name);
   } else if (arguments.left() == 2 && arguments.Take("setname")) {
-    RETURN_IF_ERROR(CheckName(call.request[2]));
-    name = call.request[2];
+    const std::string_view wanted = call.request[2];
+    call.client.refused_name =
+        wanted.substr(wanted.size() - std::min(wanted.size(), kMaxNameBytes));
+    RETURN_IF_ERROR(CheckName(wanted));
+    Rename(call.client, wanted);
     call.reply.Ok();
   } else if (arguments.left() == 3 && arguments.Take("setinfo")) {
     call.reply.Ok();

@@ -262,10 +262,16 @@ Task<Result<Receipt>> Attempts::Submit(Commit commit) {
   co_return verdict;
 }
 
-// None unless the name ends in `require-watch`. Then one, or N if `watches=N:` comes before that.
+// A name that ends in one guard may have others before it, in any order.
+bool HasGuard(std::string_view name, std::string_view guard) {
+  return (name.ends_with("require-watch") || name.ends_with("require-multi")) &&
+         name.find(guard) != std::string_view::npos;
+}
+
+// None without `require-watch`. Then one, or N if `watches=N:` is in the name.
 int64_t RequiredWatches(std::string_view name) {
   constexpr std::string_view kLabel = "watches=";
-  if (!name.ends_with("require-watch")) return 0;
+  if (!HasGuard(name, "require-watch")) return 0;
   const size_t place = name.rfind(kLabel);
   if (place == std::string_view::npos) return 1;
   name.remove_prefix(place + kLabel.size());
@@ -276,14 +282,15 @@ int64_t RequiredWatches(std::string_view name) {
 }  // namespace
 
 // Some libraries reconnect by themselves, and send a transaction without its WATCH. They do send
-// the connection's name again, so a program can say there that it always watches.
+// the connection's name again, so a program can say there that it always watches. A name that
+// was refused counts too, since ioredis does not report that.
 bool HasLostWatch(const Client& client, const Watches& watches) {
-  return !watches.failed && watches.commands < RequiredWatches(client.name);
+  return !watches.failed && watches.commands < std::max(RequiredWatches(client.name),
+                                                        RequiredWatches(client.refused_name));
 }
 
 bool RequiresMulti(const Client& client) {
-  return client.name.ends_with("require-multi") ||
-         client.name.ends_with("require-multi:require-watch");
+  return HasGuard(client.name, "require-multi") || HasGuard(client.refused_name, "require-multi");
 }
 
 Error LostPartOfTransaction(std::string_view command) {
