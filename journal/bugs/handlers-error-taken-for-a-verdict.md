@@ -1,6 +1,6 @@
 # A signal handler's `VarveError` passed for a write's verdict
 
-State: fixed while a copy is on its way. One in the moment after a reply has been read can still be mistaken for a refusal.
+State: fixed
 
 Cost: the caller gets `UnknownOutcomeError` in its place. One that comes while the client outwaits a deadline is dropped.
 
@@ -10,6 +10,9 @@ Cost: the caller gets `UnknownOutcomeError` in its place. One that comes while t
 
 **Cause.** The client told a verdict from an interrupt by the exception's class.
 
-**Fix.** A refusal notes the connection that it was read from. Any other error leaves the copy in doubt, passes the code that retries, and is outwaited.
+**First fix.** A refusal noted the connection that it was read from, and any other error left the copy in doubt. That covered only the time until the reply had been read.
 
-**Test.** `test_an_interrupted_call_ends_only_once_its_deadline_has_passed`.
+**Fix.** An error is the client's own only if its traceback holds no code but the client's. No other is retried or translated. One guard spans the whole of each call that changes anything, and turns such an error into `UnknownOutcomeError`.
+The guard is a plain `try`, and nothing is called after it, since Python runs handlers only at calls and loops. A context manager's `__exit__` is itself a call.
+
+**Tests.** `test_an_interrupted_call_ends_only_once_its_deadline_has_passed`, and `test_a_handlers_error_passes_for_a_refusal_nowhere`, which sends a signal at each call and return in turn.

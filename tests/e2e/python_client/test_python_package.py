@@ -49,6 +49,26 @@ def test_the_installed_wheel_runs_the_examples(cluster, tmp_path):
     assert report() == [*hull, "Leeds loaded 3", "None booked 1"]
 
 
+AS_UNDER_EVENTLET = """
+import select, selectors, socket, sys, varve
+
+class GreenSocket:
+    def __init__(self, *arguments, real=socket.socket):
+        self.inner = real(*arguments)
+
+    def __getattr__(self, name):
+        return getattr(self.inner, name)
+
+socket.socket = GreenSocket
+del select.poll, selectors.PollSelector
+varve.connect(sys.argv[1]).now()
+"""
+
+
+def test_it_connects_with_the_sockets_that_eventlet_leaves(node):
+    run("/usr/bin/python3", "-c", AS_UNDER_EVENTLET, node.address, cwd=ROOT / "clients/python/src")
+
+
 def newest_python():
     python = os.environ.get("VARVE_NEW_PYTHON")
     if not python:

@@ -1,6 +1,7 @@
 """The thread that keeps a snapshot's pin."""
 
 import threading
+import time
 
 import varve
 from harness import wait_until
@@ -24,3 +25,15 @@ def test_a_renewal_leaves_a_silent_node_however_long_the_timeout_is():
                 wait_until(lambda: other.copies, "a renewal at the other node")
             finally:
                 ended.set()
+
+
+def test_a_pin_that_lapsed_before_its_reply_came_is_replaced():
+    def answer(words):
+        if len(node.copies) == 1:
+            time.sleep(1)
+        return b"*2\r\n:7\r\n:1" if words[0] == b"PIN" else b"-NOPIN it has lapsed"
+
+    with stand_in() as node:
+        node.script = answer
+        with varve.connect(node.address) as db, db.snapshot(pin_seconds=1):
+            wait_until(lambda: sum(copy[0] == b"PIN" for copy in node.copies) > 1, "another pin")

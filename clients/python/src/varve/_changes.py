@@ -10,6 +10,7 @@ from ._attempts import Attempts
 from ._deadlines import Deadlines
 from ._link import Limit, Link
 from ._router import Router
+from ._signals import own
 from .values import Word
 
 # How a node of release 0.3.0, which a rolling upgrade may have left, refuses such a deadline.
@@ -47,7 +48,7 @@ def change(
         return router.call(words, attempts, extra_seconds, busy_seconds=busy_seconds)
     except (errors.UnknownOutcomeError, errors.NoPinError):
         raise
-    except errors.VarveError as error:
+    except own(errors.VarveError) as error:
         if not attempts.doubtful:
             raise
         raise errors.UnknownOutcomeError(f"it may or may not take effect: {error}") from error
@@ -61,7 +62,7 @@ class _WhereKnown(Deadlines):
     ) -> Any:
         try:
             return super().exchange(link, connection, words, limit)
-        except errors.InvalidRequestError as error:
+        except own(errors.InvalidRequestError) as error:
             if not _NO_DEADLINES.search(str(error)):
                 raise
         again = link.open(connection.extra_seconds)
@@ -72,12 +73,13 @@ class _WhereKnown(Deadlines):
 
 
 class TimedChange:
-    """One call's copies, each with a deadline, so that none takes effect after the call."""
+    """One call's copies, each with a deadline, so that none takes effect after `guard` ends."""
 
     def __init__(self, router: Router, patience: float) -> None:
         self._router = router
         self._patience = patience
         self._deadlines = _WhereKnown()
+        self.guard = self._deadlines.guard
 
     def send(
         self, *words: Word, repeatable: bool = True, extra_seconds: float = 0, wrapped: bool = False
@@ -88,20 +90,12 @@ class TimedChange:
         """
         timed_words = (_WRAPPER, *words) if wrapped else words
         attempts = Attempts(self._patience, repeatable=repeatable, deadlines=self._deadlines)
-        try:
-            with self._deadlines.holding_interrupts():
-                return change(self._router, timed_words, attempts, extra_seconds)
-        except errors.VarveError:
-            with self._deadlines.holding_interrupts():
-                self._deadlines.outwait()
-            raise
+        return change(self._router, timed_words, attempts, extra_seconds)
 
     def outwait_renewing(self, pin_id: int, seconds: int) -> None:
         """Waits until no copy is on its way. The pin may be shorter than that."""
         interval = seconds / _RENEWALS_PER_LIFETIME
         while self._deadlines.seconds_in_doubt() > interval:
-            with self._deadlines.holding_interrupts():
-                time.sleep(interval)
+            time.sleep(interval)
             self.send("REPIN", pin_id, seconds)
-        with self._deadlines.holding_interrupts():
-            self._deadlines.outwait()
+        self._deadlines.outwait()

@@ -13,7 +13,8 @@ import redis
 
 from ._forks import in_child
 from ._login import log_in
-from ._sockets import is_ready, secure
+from ._signals import raise_interrupt_behind
+from ._sockets import dial, is_ready, secure
 
 _NO_LINGER = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
 # Whatever the timeout, the kernel gives up bytes that go unacknowledged for this long, plus a large
@@ -24,6 +25,8 @@ SLICE_BYTES = 16 << 10
 # Linux's numbers.
 _TCP_USER_TIMEOUT = 18
 _TCP_NOTSENT_LOWAT = 25
+# Without it redis-py looks up its version at each connection, and drops a signal handler's error.
+_DRIVER = {"driver_info": redis.DriverInfo()} if hasattr(redis, "DriverInfo") else {}
 
 
 @dataclass(frozen=True)
@@ -47,7 +50,7 @@ class Connection(redis.Connection):
         self, host: str, port: int, access: Access, greeting_seconds: float, extra_seconds: float
     ) -> None:
         timeout = access.timeout + extra_seconds
-        super().__init__(host=host, port=port, socket_timeout=timeout)
+        super().__init__(host=host, port=port, socket_timeout=timeout, **_DRIVER)
         self.extra_seconds = extra_seconds
         self._access = access
         self._greeting_seconds = greeting_seconds
@@ -82,8 +85,21 @@ class Connection(redis.Connection):
         """
         return is_ready(self._sock, selectors.EVENT_READ, seconds)
 
+    def disconnect(self, *arguments: Any, **options: Any) -> None:
+        """redis-py's drops any OSError, though it may be a signal handler's."""
+        opened, self._sock = self._sock, None  # type: ignore[assignment]
+        try:
+            if opened and self.pid == os.getpid():
+                opened.shutdown(socket.SHUT_RDWR)
+        except OSError as error:
+            raise_interrupt_behind(error)
+        finally:
+            if opened:
+                opened.close()
+        super().disconnect(*arguments, **options)
+
     def _connect(self) -> socket.socket:
-        opened = socket.create_connection((self.host, self.port), self._greeting_seconds)
+        opened = dial(self.host, self.port, self._greeting_seconds)
         self.accepted = True
         opened.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # After a plain close, the kernel would go on sending an abandoned write for minutes.
@@ -95,5 +111,5 @@ class Connection(redis.Connection):
         if self._access.tls:
             opened = secure(opened, self.host, self._access.tls_ca, self._greeting_seconds)
         # Only the last close of a socket resets it, so no child may keep one.
-        in_child(opened, socket.socket.close)
+        in_child(opened, lambda inherited: inherited.close())
         return opened

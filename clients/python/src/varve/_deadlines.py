@@ -2,10 +2,11 @@
 
 import contextlib
 import time
-from collections.abc import Iterator, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple, TypeVar
 
 from ._link import DOUBTFUL, Limit, Link
+from ._signals import own
 from .errors import LateError, UnknownOutcomeError, VarveError
 from .values import Word
 
@@ -18,14 +19,12 @@ _SHORTEST_SECONDS = 1
 # A leader that was frozen for less than this cannot tell, since S3's dates are whole seconds.
 _SLACK_SECONDS = 3
 
+_Result = TypeVar("_Result")
+
 
 class _Copy(NamedTuple):
     deadline: int
     passed_by: float  # On the monotonic clock.
-
-
-class _Stray(BaseException):
-    """Takes a signal handler's VarveError, its cause, past code that would see a verdict in it."""
 
 
 class Deadlines:
@@ -38,7 +37,7 @@ class Deadlines:
         self, link: Link, connection: Any, words: Sequence[Word], limit: Limit | None
     ) -> Any:
         """Sends one copy, and gives its reply."""
-        sent = []
+        earlier = len(self._in_doubt)
 
         def choose() -> int:
             seconds = min(connection.socket_timeout, _LONGEST_SECONDS)
@@ -46,36 +45,46 @@ class Deadlines:
                 seconds = min(seconds, limit() - _SLACK_SECONDS)
             seconds = max(seconds, _SHORTEST_SECONDS)
             deadline = self._fit(link.clock.reached_in(seconds))
-            sent.append(_Copy(deadline, time.monotonic() + seconds))
+            if deadline:
+                self._in_doubt.append(_Copy(deadline, time.monotonic() + seconds))
             return deadline
 
         try:
-            return link.exchange(connection, words, limit, choose)
-        except BaseException as error:
-            refused = isinstance(error, VarveError) and not isinstance(error, DOUBTFUL)
-            stray = refused and getattr(error, "_connection_id", 0) != id(connection)
-            if stray or not refused:
-                self._in_doubt += [copy for copy in sent if copy.deadline]
-            if stray:
-                raise _Stray from error
+            reply = link.exchange(connection, words, limit, choose)
+        except own(VarveError) as error:
+            if not isinstance(error, DOUBTFUL):
+                del self._in_doubt[earlier:]
             if isinstance(error, LateError):
                 link.clock.expire()
             raise
+        del self._in_doubt[earlier:]
+        return reply
 
-    @contextlib.contextmanager
-    def holding_interrupts(self) -> Iterator[None]:
-        """Outwaits before it passes on an exception such as a signal's. A second one ends that."""
+    def guard(self, call: Callable[[], _Result]) -> _Result:
+        """Outwaits before it passes on any exception, such as a signal's. A second one ends that.
+
+        A handler can raise a VarveError wherever a function is called, and it would pass for the
+        verdict. So callers must call nothing between this and their own return.
+        """
+        verdict = None
         try:
-            yield
-        except VarveError:
-            raise
-        except _Stray as stray:
+            try:
+                return call()
+            except own(VarveError) as error:
+                self.outwait()
+                verdict = error
+                raise
+        except BaseException as error:
+            if error is verdict:
+                raise
             self.outwait()
-            cause = stray.__cause__
-            raise UnknownOutcomeError(f"a signal handler ended the call: {cause}") from cause
-        except BaseException:
-            self.outwait()
+            if isinstance(error, VarveError):
+                raise UnknownOutcomeError(f"a signal handler ended the call: {error}") from error
             raise
+
+    def settle(self) -> None:
+        """No copy can commit any more."""
+        self._in_doubt.clear()
 
     def outwait(self) -> None:
         """Returns once a LATEST read settles whether any copy has committed."""

@@ -15,7 +15,7 @@ from ._clock import ClusterClock
 from ._connection import Access, Connection
 from ._login import ReferralError
 from ._packing import Deadline, pack
-from ._signals import raise_interrupt_behind
+from ._signals import own, raise_interrupt_behind
 from .values import Word, parse_info, parse_nodes
 
 # How much of the timeout passes before a silent node is asked whether it still runs.
@@ -200,10 +200,12 @@ class Link:
                     same = self._check_alive(connection.node_name, greeting_seconds)
                     on_alive()
                     if may_copy and not same and not copy.connection:
-                        with contextlib.suppress(errors.VarveError):
+                        try:
                             other = self.open(0, greeting_seconds)
                             self.send(other, words)
                             copy.connection = other
+                        except own(errors.VarveError):
+                            pass
             except redis.RedisError as error:
                 raise self._translate(error, NoReplyError) from None
             on_failure.pop_all()
@@ -217,11 +219,10 @@ class Link:
             reply = connection.read_response()
             reusable = True
         except redis.RedisError as error:
+            refusal = self._translate(error, NoReplyError)
             # A node closes the connection after a request that it cannot parse.
             closing = str(error).startswith("Protocol error")
             reusable = isinstance(error, redis.ResponseError) and not closing
-            refusal = self._translate(error, NoReplyError)
-            refusal._connection_id = id(connection)
             raise refusal from None
         finally:
             if reusable and not self._closed and connection.socket_timeout == self._access.timeout:
@@ -254,7 +255,7 @@ class Link:
             other = self.open(0, seconds)
             same = other.node_name == name
             reply = self.exchange(other, ["PING" if same else "NODES"], lambda: seconds)
-        except errors.VarveError as error:  # The request that is waiting has been sent.
+        except own(errors.VarveError) as error:  # The request that is waiting has been sent.
             raise NoReplyError(str(error)) from None
         if not same and all(node.name != name for node in parse_nodes(reply)):
             raise NoReplyError(f"no answer from {self.address}: {name} is no longer live")

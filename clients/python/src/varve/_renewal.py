@@ -39,8 +39,10 @@ class Renewal:
     finds it gone takes one of its own, unless it cannot have lapsed: an operator's UNPIN is final.
     """
 
-    def __init__(self, session: Session, pin: Pin, lender: "Renewal | None" = None) -> None:
-        """`lender` is the one that this process has inherited."""
+    def __init__(
+        self, session: Session, pin: Pin, surely_alive: Attempts, lender: "Renewal | None"
+    ) -> None:
+        """The pin cannot lapse until `surely_alive` is over. This process inherited `lender`."""
         self.pin = pin
         self._session = session
         self._borrowed = lender is not None
@@ -50,7 +52,7 @@ class Renewal:
         # Another, for a close that has cut the pin's life short.
         self._shortened: mmap.mmap = lender._shortened if lender else mmap.mmap(-1, 1)
         self._linger_seconds = min(pin.seconds_left, _LINGER_SECONDS)
-        self._surely_alive = Attempts(0 if lender else pin.seconds_left / 2)
+        self._surely_alive = surely_alive
         self._surely_lingering = Attempts(self._linger_seconds / 2)
         self._process = os.getpid()
         # Cheaper than `inherited`, but blind to a fork that Python was not told of.

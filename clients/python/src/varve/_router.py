@@ -10,6 +10,7 @@ from . import errors
 from ._attempts import Attempts
 from ._connection import Access
 from ._link import DOUBTFUL, Identity, Limit, Link, NoReplyError, is_own
+from ._signals import own
 from .values import Word, parse_nodes
 
 # A read may wait 40 s for memory, and then take 0.5 s for each of 256 MiB.
@@ -69,7 +70,7 @@ class Router:
         for link in list(self._links.values()):
             try:
                 self._discover(link, link.open(0))
-            except errors.UnreachableError as error:
+            except own(errors.UnreachableError) as error:
                 failures.append(str(error))
             else:
                 self._current = link
@@ -118,7 +119,7 @@ class Router:
                 link.send(connection, words)
                 on_alive = _nothing if tried else attempts.restart
                 return link.await_reply(connection, words, busy_seconds, on_alive)
-            except errors.VarveError as error:
+            except own(errors.VarveError) as error:
                 if not isinstance(error, _CURABLE):
                     # An address that refuses the password may now be another cluster's.
                     refusing.add(link)
@@ -146,10 +147,12 @@ class Router:
         """
         link = self._current
         unread = []
-        with contextlib.suppress(errors.VarveError):
+        try:
             connection = link.open(0)
             link.send(connection, words)
             unread.append(connection)
+        except own(errors.VarveError):
+            pass
 
         def reply() -> Any:
             # After a fork, the reply that is on its way is the parent's.
@@ -157,7 +160,7 @@ class Router:
                 if unread and not self._closed:
                     try:
                         return link.await_reply(unread.pop(), words, LONGEST_READ_SECONDS, _nothing)
-                    except _CURABLE as error:
+                    except own(_CURABLE) as error:
                         if can_shrink and isinstance(error, errors.OverloadedError):
                             raise
                 self._leave(link)
@@ -219,7 +222,7 @@ class Router:
             return
         try:
             self._discover(link, link.open(0, greeting_seconds), limit)
-        except NoReplyError as error:  # It casts no doubt on the caller's request.
+        except own(NoReplyError) as error:  # It casts no doubt on the caller's request.
             raise errors.UnreachableError(str(error)) from None
 
     def _discover(self, link: Link, connection: Any, limit: Limit | None = None) -> None:

@@ -1,6 +1,7 @@
 """The requests that a client, its snapshots and their renewals have in common."""
 
 import contextlib
+import functools
 import secrets
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
@@ -10,6 +11,7 @@ from ._attempts import Attempts
 from ._changes import TimedChange, change
 from ._high_water import HighWater
 from ._router import LONGEST_READ_SECONDS, Router
+from ._signals import own
 from ._writer import write
 from .values import Data, Pin, Row, When, Word, when_word
 
@@ -61,11 +63,13 @@ class Session:
         attempts = Attempts(self._patience, repeatable=repeatable)
         return change(self._router, words, attempts, busy_seconds=busy_seconds)
 
-    def timed(self) -> TimedChange:
-        return TimedChange(self._router, self._patience)
+    def timed(self, call: Callable[[TimedChange], Any]) -> Any:
+        """Runs the whole of a call that changes the cluster with no token."""
+        timed = TimedChange(self._router, self._patience)
+        return timed.guard(functools.partial(call, timed))
 
     def write(self, words: list[Word], token: Data | None) -> int:
-        return self.seen.reach(write(self._router, words, token, self._patience))
+        return write(self._router, words, token, self._patience, self.seen)
 
     def get_many(self, keys: Iterable[Data], at: When) -> list[Row | None]:
         if isinstance(keys, str | bytes):
@@ -84,7 +88,7 @@ class Session:
         least = self.seen.least(when_word(at), self.now)
         try:
             pin_id, ts = send("PIN", when_word(at), seconds, "TOKEN", secrets.token_hex(16))
-        except errors.InvalidRequestError as error:
+        except own(errors.InvalidRequestError) as error:
             if "number of arguments" not in str(error):  # Release 0.1.0 takes no token here.
                 raise
             pin_id, ts = send("PIN", when_word(at), seconds)
@@ -94,8 +98,10 @@ class Session:
             try:
                 return self.pin(least, seconds, timed)
             finally:
-                with contextlib.suppress(errors.VarveError):  # It then expires by itself.
+                try:
                     self.unpin(pin_id)
+                except own(errors.VarveError):  # It then expires by itself.
+                    pass
         return Pin(pin_id, self.seen.reach(ts), seconds)
 
     def repin(self, pin_id: int, seconds: int) -> None:

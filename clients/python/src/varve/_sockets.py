@@ -1,4 +1,4 @@
-"""Waits for sockets, and starts TLS on them."""
+"""Opens sockets, waits for them, and starts TLS on them."""
 
 import os
 import selectors
@@ -8,6 +8,8 @@ import threading
 import time
 from collections.abc import Callable
 from typing import TypeVar
+
+from ._signals import raise_interrupt_behind
 
 _Result = TypeVar("_Result")
 
@@ -20,9 +22,23 @@ if os.name == "posix":
     )
 
 
+def dial(host: str, port: int, seconds: float) -> socket.socket:
+    """Tries each of the host's addresses, but stops at what a signal handler raises."""
+    *others, last = (
+        str(found[4][0]) for found in socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM)
+    )
+    for address in others:
+        try:
+            return socket.create_connection((address, port), seconds)
+        except OSError as error:
+            raise_interrupt_behind(error)
+    return socket.create_connection((last, port), seconds)
+
+
 def is_ready(opened: socket.socket, event: int, seconds: float | None) -> bool:
     """Waits that long at most for one of the events of `selectors`."""
-    with selectors.PollSelector() if os.name == "posix" else selectors.SelectSelector() as selector:
+    # Windows has no `poll`, and eventlet removes it.
+    with getattr(selectors, "PollSelector", selectors.SelectSelector)() as selector:
         selector.register(opened, event)
         return bool(selector.select(seconds))
 

@@ -1,12 +1,13 @@
 """Sends a write until its fate is known, under a token, so that it applies at most once."""
 
-import contextlib
 import secrets
 
 from . import errors
 from ._attempts import Attempts
 from ._deadlines import Deadlines
+from ._high_water import HighWater
 from ._router import Router
+from ._signals import own
 from .values import Data, Word
 
 # A client's share of a token's life, from when its first copy left: a later one leaves within the
@@ -20,16 +21,22 @@ _LONGEST_PATIENCE_SECONDS = 55.0
 _SECONDS_PER_MIB = 40 / 64
 
 
-def write(router: Router, words: list[Word], token: Data | None, patience: float) -> int:
+def write(
+    router: Router, words: list[Word], token: Data | None, patience: float, seen: HighWater
+) -> int:
     """The commit timestamp. Whatever it raises, no copy lands after a later LATEST read."""
     deadlines = Deadlines()
     own_token = token is None
-    token = secrets.token_hex(16) if token is None else token
+    used = secrets.token_hex(16) if token is None else token
+
+    def send() -> int:
+        ts = _send_copies(router, words, used, patience, deadlines, own_token=own_token)
+        return seen.reach(ts)
+
     try:
-        with deadlines.holding_interrupts():
-            return _send_copies(router, words, token, patience, deadlines, own_token=own_token)
+        return deadlines.guard(send)
     except errors.UnknownOutcomeError as unknown:
-        unknown.token = token
+        unknown.token = used
         raise
 
 
@@ -58,7 +65,7 @@ def _send_copies(
     )
     try:
         return int(router.call(words, attempts, extra_seconds))
-    except errors.VarveError as error:
+    except own(errors.VarveError) as error:
         if not attempts.doubtful:
             raise
         refusal = error
@@ -66,13 +73,15 @@ def _send_copies(
     # The refusal speaks only for the last copy. An earlier one may still be on its way.
     if own_token and isinstance(refusal, errors.ConflictError | errors.TooOldError):
         spent = False
-        with contextlib.suppress(errors.VarveError):
+        try:
             spent = _spend(router, token, attempts)
             if not spent:
                 return int(router.call(words, attempts, extra_seconds))
+        except own(errors.VarveError):
+            pass
         if spent:
+            deadlines.settle()
             raise refusal
-    deadlines.outwait()
     raise errors.UnknownOutcomeError(
         f"the write may or may not have committed; its last copy got: {refusal}"
     ) from refusal
@@ -86,6 +95,6 @@ def _spend(router: Router, token: Data, attempts: Attempts) -> bool:
     absent_key = b"\0" + (token.encode() if isinstance(token, str) else token)
     try:
         router.call(["COMMIT", "TOKEN", token, "CHECK", absent_key, 0], attempts)
-    except errors.InvalidRequestError:
+    except own(errors.InvalidRequestError):
         return False
     return True

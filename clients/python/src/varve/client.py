@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
-from ._changes import is_change, subcommand
+from ._changes import TimedChange, is_change, subcommand
 from ._connection import Access
 from ._paging import PageQuery, parse_rows
 from ._router import LONGEST_READ_SECONDS, Router
@@ -85,7 +85,7 @@ class Client:
 
     def snapshot(self, at: When = "LATEST", *, pin_seconds: int = 60) -> Snapshot:
         """Pins `at` until the snapshot closes, or until `pin_seconds` after this process dies."""
-        return Snapshot(self._session, self._session.pin(at, pin_seconds))
+        return Snapshot(self._session, at, pin_seconds)
 
     def now(self) -> int:
         return self._session.now()
@@ -171,15 +171,18 @@ class Client:
         return self._write(["COMMIT", *itertools.chain.from_iterable(ops)], None, read_at, token)
 
     def pin(self, at: When, seconds: int) -> Pin:
-        return self._session.pin(at, seconds, self._session.timed())
+        pin: Pin = self._session.timed(lambda timed: self._session.pin(at, seconds, timed))
+        return pin
 
     def repin(self, pin_id: int, seconds: int) -> None:
-        timed = self._session.timed()
-        timed.send("REPIN", pin_id, seconds)
-        timed.outwait_renewing(pin_id, seconds)
+        def renew(timed: TimedChange) -> None:
+            timed.send("REPIN", pin_id, seconds)
+            timed.outwait_renewing(pin_id, seconds)
+
+        self._session.timed(renew)
 
     def unpin(self, pin_id: int) -> None:
-        self._session.timed().send("UNPIN", pin_id)
+        self._session.timed(lambda timed: timed.send("UNPIN", pin_id))
 
     def pins(self) -> list[Pin]:
         return [Pin(*item) for item in self._session.call("PINS")]
@@ -189,7 +192,9 @@ class Client:
 
     def step_down(self, successor: str | None = None) -> None:
         words = ["STEPDOWN"] if successor is None else ["STEPDOWN", successor]
-        self._session.timed().send(*words, repeatable=False, extra_seconds=_HANDOVER_SECONDS)
+        self._session.timed(
+            lambda timed: timed.send(*words, repeatable=False, extra_seconds=_HANDOVER_SECONDS)
+        )
 
     def nodes(self) -> list[Node]:
         return parse_nodes(self._session.call("NODES"))
@@ -206,7 +211,9 @@ class Client:
 
     def config_set(self, name: str, duration: str) -> None:
         # If a second copy succeeded, the first could still land on a later change.
-        self._session.timed().send("CONFIG", "SET", name, duration, repeatable=False)
+        self._session.timed(
+            lambda timed: timed.send("CONFIG", "SET", name, duration, repeatable=False)
+        )
 
     def execute(self, command: Data, *arguments: Word) -> Any:
         """The raw reply to any other command. It has no token, so a copy in doubt is the last."""
@@ -216,14 +223,20 @@ class Client:
         words: list[Word] = [name, *rest, *arguments]
         if name in _STATEFUL or (name, subcommand(words[1:])) == ("CLIENT", "SETNAME"):
             raise ValueError(f"{name} needs a connection of its own: use redis.Redis for it")
-        if is_change(name, words[1:]):
+
+        def told(reply: Any) -> Any:
+            self._session.seen.reach_present()
+            return reply
+
+        def send(timed: TimedChange) -> Any:
             seconds = _HANDOVER_SECONDS if name == "STEPDOWN" else transfer_seconds(words)
-            timed = self._session.timed()
-            reply = timed.send(*words, repeatable=False, extra_seconds=seconds, wrapped=True)
-        else:
-            reply = self._session.change(words, repeatable=False, busy_seconds=LONGEST_READ_SECONDS)
-        self._session.seen.reach_present()
-        return reply
+            return told(timed.send(*words, repeatable=False, extra_seconds=seconds, wrapped=True))
+
+        if is_change(name, words[1:]):
+            return self._session.timed(send)
+        return told(
+            self._session.change(words, repeatable=False, busy_seconds=LONGEST_READ_SECONDS)
+        )
 
     def _write(
         self, words: list[Word], if_version: int | None, read_at: int | None, token: Data | None

@@ -7,7 +7,6 @@ class VarveError(Exception):
     """After any of these but UnknownOutcomeError, a write was not applied and never will be."""
 
     word: ClassVar[str] = ""
-    _connection_id = 0  # Of the connection on which it was a reply.
 
 
 class InvalidRequestError(VarveError):

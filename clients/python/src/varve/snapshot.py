@@ -4,11 +4,13 @@ import weakref
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+from ._attempts import Attempts
 from ._paging import PageQuery, parse_rows
 from ._renewal import Renewal
 from ._session import Session
+from ._signals import own
 from .errors import OverloadedError
-from .values import Data, KeyRange, Pin, Row
+from .values import Data, KeyRange, Pin, Row, When
 
 _FIRST_PAGE_ROWS = 1000
 _MOST_PAGE_ROWS = 100_000  # A node refuses a larger LIMIT.
@@ -20,12 +22,14 @@ class Snapshot:
     If the pin is lost, a read still gives that state or raises TooOldError.
     """
 
-    def __init__(self, session: Session, pin: Pin) -> None:
+    def __init__(self, session: Session, at: When, pin_seconds: int) -> None:
+        surely_alive = Attempts(pin_seconds / 2)
+        pin = session.pin(at, pin_seconds)
         self.ts = pin.ts
         self._session = session
         self._closed = False
         self._renewals: list[Renewal] = []
-        self._renew(pin, None)
+        self._renew(pin, surely_alive, None)
 
     def __enter__(self) -> "Snapshot":
         return self
@@ -78,7 +82,7 @@ class Snapshot:
                 self._open_session()
                 try:
                     _, last, rows = reply()
-                except OverloadedError:
+                except own(OverloadedError):
                     if limit == 1:
                         raise
                     rows = []
@@ -92,10 +96,10 @@ class Snapshot:
         if self._closed:
             raise ValueError("the snapshot is closed")
         if self._renewals[-1].inherited():
-            self._renew(self._renewals[-1].pin, self._renewals[-1])
+            self._renew(self._renewals[-1].pin, Attempts(0), self._renewals[-1])
         return self._session
 
-    def _renew(self, pin: Pin, lender: Renewal | None) -> None:
-        renewal = Renewal(self._session, pin, lender)
+    def _renew(self, pin: Pin, surely_alive: Attempts, lender: Renewal | None) -> None:
+        renewal = Renewal(self._session, pin, surely_alive, lender)
         self._renewals.append(renewal)
         weakref.finalize(self, renewal.stop)  # So that a forgotten snapshot's pin expires.
