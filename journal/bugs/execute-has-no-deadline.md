@@ -1,6 +1,6 @@
 # A write that Python's `execute` gave up on could land later
 
-State: fixed, unless the node runs 0.3.0, or the caller gives a later `NOTAFTER` of its own
+State: fixed, unless the node runs 0.3.0
 
 Cost: such a call is given up after `timeout`, like any write, and raises 3 s after that. A `GETDEL` of a huge value from a slow store may need a longer `timeout`.
 
@@ -16,10 +16,12 @@ Cost: such a call is given up after `timeout`, like any write, and raises 3 s af
 | --- | --- |
 | Translate to `COMMIT` in the client | No op increments, and the replies differ. |
 | A command that sets a connection's deadline | A node that does not know it would run the write behind it with none, unseen. |
-| The earlier of this deadline and the command's own | A token is kept by its write's deadline, so a caller's own later copy could apply twice. |
+| Put the earlier of this deadline and the command's own in place of both | A token is kept by its write's deadline, so a caller's own later copy could apply twice. |
 
 At first, one refusal by a node of 0.3.0 dropped the deadline for the rest of the call. A model-made test of this fix made such a copy land late at an upgraded node. Now only the node that refused gets one.
 
-**What is left.** A write with its caller's own `NOTAFTER` can land until then, after the call. To outwait it could take hours. `test_a_callers_own_deadline_does_not_outlast_the_call` is expected to fail.
+**A caller's own deadline.** At first it took the wrapper's place, so such a write could land until then, after the call. To outwait it could take hours. A commit now carries both. The earlier one makes it late,
+and its token is kept by the caller's. The second is an optional field, which a leader of 0.3.0 ignores.
 
-**Tests.** `tests/e2e/writes/test_wrapped_deadlines.py`. One compares the client's list of changes with the server's.
+**Tests.** `tests/e2e/writes/test_wrapped_deadlines.py`. One compares the client's list of changes with the server's. `test_the_earlier_of_two_deadlines_counts` and
+`Token.IsKeptByTheWritesDeadlineThoughItsCopyHadAnEarlierOne` show the two deadlines.

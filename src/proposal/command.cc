@@ -48,7 +48,15 @@ Status CheckLifetime(Duration lifetime) {
 
 }  // namespace
 
+NotAfter Earlier(NotAfter one, NotAfter other) {
+  if (one && other) return std::min(*one, *other);
+  return one ? one : other;
+}
+
 NotAfter DeadlineOf(const Command& command) {
+  if (const auto* commit = std::get_if<Commit>(&command)) {
+    return Earlier(commit->not_after, commit->copy_not_after);
+  }
   return std::visit(
       [](const auto& kind) -> NotAfter {
         if constexpr (requires { kind.not_after; }) return kind.not_after;

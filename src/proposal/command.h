@@ -46,6 +46,8 @@ struct Op {
 // A command gets kLate if it would commit after this (W8).
 using NotAfter = std::optional<Timestamp>;
 
+NotAfter Earlier(NotAfter one, NotAfter other);
+
 // All its ops apply at one timestamp, or none does. With no ops, it only takes a timestamp.
 struct Commit {
   std::vector<Op> ops;
@@ -57,6 +59,9 @@ struct Commit {
   // Set if its client may have given up at `read_at`. A key that it writes then conflicts even if
   // it has only been deleted while absent (W6).
   std::optional<bool> yields;
+  // A second deadline, for this copy alone. Its token is still kept by `not_after`, which the
+  // client's other copies may have too.
+  NotAfter copy_not_after;
 };
 
 struct AddPin {

@@ -135,7 +135,8 @@ Result<Ending> ParseEnding(const Request& request, size_t least, size_t most) {
   Ending ending{request.size(), request.not_after()};
   if (Arguments last(request, ending.words - 2);
       ending.words >= least + 2 && last.Take("notafter")) {
-    ASSIGN_OR_RETURN(ending.not_after, last.Stamp());
+    ASSIGN_OR_RETURN(const Timestamp own, last.Stamp());
+    ending.not_after = Earlier(ending.not_after, own);
     ending.words -= 2;
   }
   if (ending.words > most) return WrongArity(absl::AsciiStrToLower(std::string(request[0])));

@@ -250,8 +250,9 @@ void Interpreter::AddReplies() {
 void Interpreter::BeginWrite(const CommandSpec& spec, Request& request) {
   Result<Write> write = std::get<Planner>(spec.handler)(request);
   if (write.ok()) {
-    if (!write->commit.not_after) write->commit.not_after = request.not_after();
-    AddWrite(spec, request, std::move(write->commit), write->answer, request.bytes());
+    Commit& commit = write->commit;
+    (commit.not_after ? commit.copy_not_after : commit.not_after) = request.not_after();
+    AddWrite(spec, request, std::move(commit), write->answer, request.bytes());
   } else {
     AddWrite(spec, request, write.error(), Answer::kTimestamp, request.bytes());
   }

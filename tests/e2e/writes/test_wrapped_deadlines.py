@@ -34,7 +34,7 @@ def test_any_write_takes_a_deadline(shared_cluster, connect, key, command):
     assert wire("GET", key) != b"1"
 
 
-def test_a_wrapped_deadline_is_for_one_command_that_has_none(node, connect, key):
+def test_a_wrapped_deadline_is_for_one_command(node, connect, key):
     def late(*words):
         return "WITHDEADLINE", *words, "NOTAFTER", 0
 
@@ -42,7 +42,7 @@ def test_a_wrapped_deadline_is_for_one_command_that_has_none(node, connect, key)
     assert wire(*late("PIN", "LATEST", 1)).word == "LATE"
     refused, *rest = wire.pipeline(late("INCR", key), ("INCR", key), late("GET", key))
     assert (refused.word, rest) == ("LATE", [1, b"1"])
-    assert wire(*late("PUT", key, 2, "NOTAFTER", NEVER)) > 0
+    assert wire("PUT", key, 2, "NOTAFTER", NEVER) > 0
     _, queued, ran = wire.pipeline(["MULTI"], late("INCR", key), ["EXEC"])
     assert (queued.word, ran.word) == ("ERR", "EXECABORT")
     for words in late(), late(*late("INCR", key)), late("INCR", key)[:-1], ["WITHDEADLINE"]:
@@ -85,9 +85,6 @@ def test_one_old_node_costs_no_other_its_deadline():
     assert [copy[-2] for copy in new.copies] == [b"NOTAFTER"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/execute-has-no-deadline.md"
-)
 def test_a_callers_own_deadline_does_not_outlast_the_call(shared_cluster, connect, key):
     wire = connect(shared_cluster.leader())
     late = "WITHDEADLINE", "PUT", key, "v", "NOTAFTER", NEVER, "NOTAFTER", 0
@@ -97,3 +94,15 @@ def test_a_callers_own_deadline_does_not_outlast_the_call(shared_cluster, connec
         return word in ("committed", "LATE") and word
 
     assert wait_until(verdict) == "LATE"
+
+
+@pytest.mark.parametrize("command", ["PUT {} v", "COMMIT PUT {} v TOKEN {}", "PIN LATEST 1"])
+def test_the_earlier_of_two_deadlines_counts(shared_cluster, connect, key, command):
+    wire = connect(shared_cluster.follower())
+    words = [key if word == "{}" else word for word in command.split()]
+
+    def send(own, wrapped):
+        return wire("WITHDEADLINE", *words, "NOTAFTER", own, "NOTAFTER", wrapped)
+
+    assert (send(NEVER, 0).word, send(0, NEVER).word, wire("GET", key)) == ("LATE", "LATE", None)
+    assert not hasattr(send(NEVER, NEVER), "word")

@@ -49,6 +49,18 @@ TEST(Token, SettlesACopyWithALaterDeadlineThatNeverArrived) {
   EXPECT_EQ(settled->ts, first);
 }
 
+TEST(Token, IsKeptByTheWritesDeadlineThoughItsCopyHadAnEarlierOne) {
+  TestCluster cluster({.settings = {.retention = 1s, .checkpoint_interval = 2s}});
+  Commit commit = Increment("n", "token");
+  commit.not_after = cluster.leader().Now() + 10min;
+  commit.copy_not_after = cluster.leader().Now() + 2s;
+  const Timestamp first = cluster.follower().Submit(commit)->ts;
+  cluster.RunFor(9min);
+  commit.copy_not_after = cluster.leader().Now() + 2s;
+  EXPECT_EQ(cluster.follower().Submit(commit)->ts, first);
+  EXPECT_EQ(cluster.follower().Get("n"), "1");
+}
+
 TEST(Token, GivesItsReceiptOnAStoreThatIsTooSlowForAVerdict) {
   TestCluster cluster({.nodes = 1, .settings = {.lease = 8s}, .node = {.trust_clock = false}});
   Commit commit = Increment("n", "token");
