@@ -90,4 +90,6 @@ def test_the_clients_tests_pass_with_the_newest_redis_py(tmp_path):
     names = ("client", "failures", "forks", "nodes", "packing")
     files = [HERE / f"test_python_{name}.py" for name in names]
     files.append(HERE.parent / "protocol/test_login.py")
-    run(python, "-m", "pytest", "-p", "no:cacheprovider", f"--basetemp={tmp_path}/tests", *files)
+    options = ["-p", "no:cacheprovider", f"--basetemp={tmp_path}/tests"]
+    options += ["-k", "not a_tool_follows_only"]  # That takes minutes, and uses no Python client.
+    run(python, "-m", "pytest", *options, *files)

@@ -96,7 +96,7 @@ def test_a_callers_own_deadline_does_not_outlast_the_call(shared_cluster, connec
     assert wait_until(verdict) == "LATE"
 
 
-@pytest.mark.parametrize("command", ["PUT {} v", "COMMIT PUT {} v TOKEN {}", "PIN LATEST 1"])
+@pytest.mark.parametrize("command", ["PUT {} v", "COMMIT PUT {} v TOKEN both", "PIN LATEST 1"])
 def test_the_earlier_of_two_deadlines_counts(shared_cluster, connect, key, command):
     wire = connect(shared_cluster.follower())
     words = [key if word == "{}" else word for word in command.split()]
