@@ -71,5 +71,5 @@ where 4 s are promised. Its write committed all the same, since a close counts a
 only moves the hole: until its close arrives, a client that gave up sends the same bytes as one that waits. Refusing the writes at the limit
 was not tried. It would fail every busy loader after each pause of 1 s.
 
-Tests: `tests/e2e/writes/test_late_writes.py`, and `AbandonedWrite` in `tests/scenarios`. Five show what is left, and are expected to fail: the ones with a
+Tests: `tests/e2e/writes`, and `AbandonedWrite` in `tests/scenarios`. Five show what is left, and are expected to fail: the ones with a
 proxy, with a cut behind unread replies, with a pipeline that is slow to arrive, with a cut in a pause, and with a busy connection that soon gives up.

@@ -18,5 +18,5 @@ away lost its last write, so after such a wait the writes that can leave within 
 **What is left** is among [the late writes](abandoned-write-commits-later.md). A client that closes sooner sends the same bytes at the same times as one that half-closes a pipeline and waits.
 
 **Tests.** `test_a_busy_connection_that_closes_in_a_pause_has_given_up` and `test_a_busy_connection_that_closes_after_a_long_wait_has_given_up`
-in `tests/e2e/writes/test_late_writes.py`. `LateWriteGuard.WaitOfHalfASecondIsLongAndItsWritesStopATenthLater` has the exact times.
+in `tests/e2e/writes`. `LateWriteGuard.WaitOfHalfASecondIsLongAndItsWritesStopATenthLater` has the exact times.
 `test_a_write_that_a_busy_connection_soon_gave_up_does_not_land_on_a_newer_one` is expected to fail.

@@ -9,4 +9,4 @@ and closed. After the cut the connection was accepted with the write and the clo
 
 Only open connections are probed. But the kernel counts how often it resent its part of the handshake, and a resend is now taken for a missed probe.
 
-Test: `test_a_close_after_a_cut_in_the_handshake_is_giving_up` in `tests/e2e/writes/test_late_writes.py`.
+Test: `test_a_close_after_a_cut_in_the_handshake_is_giving_up` in `tests/e2e/writes`.

@@ -19,4 +19,4 @@ A separate write that begins over 1 s of transfer behind the backlog is still ta
 a client that never stops sending: see [what no server can close](abandoned-write-commits-later.md#what-no-server-can-close).
 
 Tests: `test_a_transaction_is_as_late_as_its_first_part` and `test_a_write_that_a_long_pause_left_behind_a_full_window_is_refused` in
-`tests/e2e/writes/test_late_writes.py`.
+`tests/e2e/writes`.

@@ -15,4 +15,4 @@ fresh writes, sent with a half-close 5 s after a pause of 3 s had ended.
 resend would have arrived. Both cases now refuse nothing. [The decision](../late-writes.md#the-guesses-for-stock-clients) lists the refusals that stay, and why.
 
 **Tests.** `test_a_pipeline_that_is_half_closed_a_moment_later_is_served` and `test_a_pause_casts_no_doubt_on_a_connection_that_has_since_been_heard_from` in
-`tests/e2e/writes/test_late_writes.py`, `tests/server/late_write_guard_test.cc`, and `AbandonedWrite.IsAssumedAfterACloseOnlyIfTheLeaderChanges`.
+`tests/e2e/writes`, `tests/server/late_write_guard_test.cc`, and `AbandonedWrite.IsAssumedAfterACloseOnlyIfTheLeaderChanges`.

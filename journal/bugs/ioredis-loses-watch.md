@@ -26,7 +26,7 @@ in the same way, and still miss a client that comes back later or at another nod
 A later tester found the same in node-redis 4.7 and 5 at their defaults, and in redis-py 6.4 and 7.4 with `health_check_interval`.
 node-redis 6.4, and redis-py without that option, raise an error.
 
-Tests: `test_a_cut_does_not_cost_a_client_its_watch_unawares` in `tests/e2e/writes/test_late_writes.py`,
+Tests: `test_a_cut_does_not_cost_a_client_its_watch_unawares` in `tests/e2e/writes`,
 `test_a_drain_lets_a_watch_come_to_its_exec` in `tests/e2e/writes/test_transactions.py`, and
 `test_a_connections_name_stops_a_transaction_that_has_lost_its_watch` in `tests/e2e/protocol/test_redis_clients.py`.
 `test_a_library_keeps_its_watch_through_a_crash` there has another name, and is expected to fail.

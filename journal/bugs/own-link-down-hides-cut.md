@@ -13,4 +13,4 @@ whose firewall refuses output, is in that state too, and it sends no probes of i
 The window now counts as shut only if it is too small for the next segment. A cut behind a window that really is shut went unnoticed as well. There
 three unanswered probes of the window now count. They grow up to 2 min apart while a client rests, so that can take long, as the manual says.
 
-Tests: `Silence.GoesOnWhileThisMachineCannotSend` in `tests/net`, and `test_a_write_that_comes_after_a_cut_behind_unread_replies_is_dropped` in `tests/e2e/writes/test_late_writes.py`.
+Tests: `Silence.GoesOnWhileThisMachineCannotSend` in `tests/net`, and `test_a_write_that_comes_after_a_cut_behind_unread_replies_is_dropped` in `tests/e2e/writes`.

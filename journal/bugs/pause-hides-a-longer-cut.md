@@ -25,7 +25,7 @@ A request that had reached the paused node before the cut was taken for the rese
 Keeping such a connection suspect for the whole 12 s was not enough for a client that closes only its half: the earlier input had used up the wait, so a write whose close
 came in a later segment committed in 35 of 36 tries. Now only input that was not there at the thaw ends the suspicion, and it has a wait of its own.
 
-**Tests**, in `tests/e2e/writes/test_late_writes.py`: `test_a_close_after_a_cut_that_a_pause_hid_is_giving_up`, and
+**Tests**, in `tests/e2e/writes`: `test_a_close_after_a_cut_that_a_pause_hid_is_giving_up`, and
 `test_a_write_that_follows_the_reply_to_a_login_after_a_long_pause_is_fresh` for the regression. In
 `test_a_write_that_a_cut_held_while_the_node_was_paused_does_not_land_on_a_newer_one` the client does not close, and it is expected to fail.
 `test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting` covers the earlier input.

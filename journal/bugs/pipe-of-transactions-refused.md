@@ -13,4 +13,4 @@ that can carry a token, as before, and the others only if the connection has sto
 Over TLS the guard counted unread bytes as encrypted, and could go on waiting for input that never existed. It now
 forgets its marks once all input has run; no test covers that.
 
-Test: `test_a_backlog_that_keeps_moving_refuses_only_what_may_carry_a_token` in `tests/e2e/writes/test_late_writes.py`.
+Test: `test_a_backlog_that_keeps_moving_refuses_only_what_may_carry_a_token` in `tests/e2e/writes`.

@@ -12,4 +12,4 @@ login was held back too. So the hold passed with most of the pipeline still in t
 
 Requests now run during the hold until the client has logged in. They can change no data, and a stranger gets no more room than before.
 
-Test: `test_a_pipeline_behind_a_login_does_not_outlive_a_long_pause` in `tests/e2e/writes/test_late_writes.py`.
+Test: `test_a_pipeline_behind_a_login_does_not_outlive_a_long_pause` in `tests/e2e/writes`.

@@ -11,4 +11,4 @@ had been fixed for other writes, one line away.
 
 **Fix.** Both refusals end after what the client's machine could have held.
 
-**Test.** `test_a_loader_of_puts_is_served_again_after_its_backlog_was_overdue` in `tests/e2e/writes/test_late_writes.py`
+**Test.** `test_a_loader_of_puts_is_served_again_after_its_backlog_was_overdue` in `tests/e2e/writes`

@@ -22,4 +22,4 @@ if the close came within 0.1 s, as from `nc`, and refused if it was still held u
 
 **Rejected.** A byte of urgent data would test the socket at once, but a middlebox that clears the flag would put it among the replies. `READAT` alone would refuse a pipeline's second write of a key.
 
-**Test.** `test_a_write_that_timed_out_quickly_does_not_land_on_a_newer_one` in `tests/e2e/writes/test_late_writes.py`, and `WriteGateTest.RefusesACommitWhoseClientMayHaveTimedOutWhileItWasHeld`.
+**Test.** `test_a_write_that_timed_out_quickly_does_not_land_on_a_newer_one` in `tests/e2e/writes`, and `WriteGateTest.RefusesACommitWhoseClientMayHaveTimedOutWhileItWasHeld`.

@@ -18,5 +18,5 @@ until they arrive. Its own limit stays, at 9 s, for a node that is paused and so
 
 **A wrong turn.** The first fix spared only connections that owed the reply to a write, which took two more offsets and left the hangs.
 
-**Tests**, in `tests/e2e/writes/test_late_writes.py`: `test_a_client_that_only_waits_gets_its_reply_and_the_close_after_a_cut`. Three tests waited for the reset itself. They now wait
+**Tests**, in `tests/e2e/writes`: `test_a_client_that_only_waits_gets_its_reply_and_the_close_after_a_cut`. Three tests waited for the reset itself. They now wait
 for the close, or as long as they used to allow, and the late write must still not apply.

@@ -10,4 +10,4 @@ Cost: after a pause of 0.5 s, the writes of a connection with 16 KiB unread wait
 
 **Fix.** That rule now begins at the same 0.5 s.
 
-**Test.** `test_a_large_write_that_timed_out_in_a_short_pause_is_refused` in `tests/e2e/writes/test_late_writes.py`.
+**Test.** `test_a_large_write_that_timed_out_in_a_short_pause_is_refused` in `tests/e2e/writes`.

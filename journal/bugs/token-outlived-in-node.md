@@ -15,5 +15,5 @@ backlog was timed by counting inspections, which a throttled node makes seldom.
 timed by the clock. The clients' part of the budget is `kResendWindow` and `kDeliveryTime`.
 
 Tests: `Token.OutlivesTheSlowestCopy`, and `test_a_backlog_is_timed_by_the_clock_on_a_node_that_seldom_runs` in
-`tests/e2e/writes/test_late_writes.py`. `LongFreeze` now derives its freeze from the token's life, since 135 s no longer
+`tests/e2e/writes`. `LongFreeze` now derives its freeze from the token's life, since 135 s no longer
 outlasts it.

@@ -10,4 +10,4 @@ only a pause made its input stale.
 The acceptor no longer watches for pauses. It notes when the port last had no connection waiting, which covers both
 causes.
 
-Test: `test_a_write_that_waited_at_the_port_for_a_descriptor_is_refused` in `tests/e2e/writes/test_late_writes.py`.
+Test: `test_a_write_that_waited_at_the_port_for_a_descriptor_is_refused` in `tests/e2e/writes`.

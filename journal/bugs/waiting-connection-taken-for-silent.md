@@ -19,4 +19,4 @@ The first test sent requests on 200 connections across a pause, and passed witho
 the race. The test now drops packets for a moment at the thaw.
 
 Tests: `test_a_wait_to_be_accepted_is_not_taken_for_the_clients_silence` and
-`test_a_client_that_is_cut_off_before_it_is_accepted_is_reset` in `tests/e2e/writes/test_late_writes.py`.
+`test_a_client_that_is_cut_off_before_it_is_accepted_is_reset` in `tests/e2e/writes`.

@@ -25,7 +25,9 @@ SETTINGS = ("deputies", "retention", "checkpoint_interval", "lease")
 LONGEST = (
     "test_deadlines",
     "test_python_package",
-    "test_late_writes",
+    "test_late_after_a_cut",
+    "test_late_in_a_backlog",
+    "test_late_unseen",
     "test_bench",
     "test_connections",
 )
@@ -180,3 +182,15 @@ def db(node, connect):
 def key(request):
     """A key, and a prefix, that no other test uses."""
     return request.node.name.encode() + b"/"
+
+
+@pytest.fixture
+def lone(start_cluster):
+    return start_cluster(nodes=1).nodes[0]
+
+
+@pytest.fixture
+def pair(start_cluster):
+    """A leader that keeps the lead through a short pause, and its follower."""
+    cluster = start_cluster(nodes=1, lease="10s")
+    return cluster.nodes[0], cluster.add_node(never_lead=True)
