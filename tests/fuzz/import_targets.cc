@@ -86,7 +86,7 @@ bool RunCsv(const std::string& input) {
 
 Inputs CsvSeeds() {
   return {"id,status,note\n7,loaded,\"a, \"\"b\"\"\"\n8,ID,\"Zoë\nrings\"\nid,status,note\n,,\n",
-          "\xEF\xBB\xBFsep=;\r\nWeek 1;;\r\n\r\nname;ID;\r\nx;1;\r\n", "```csv\nid\nIN\nID\n```\n",
+          "\xEF\xBB\xBFsep=;\r\nWeek 1;;\r\n\r\nname;ID;\r\nx;1;\r\n", "```csv\nid\nIN\nIE\n```\n",
           "Id\n| id | a\tb |\n| 1 | ── |\n",
           "id,x\n\"" + Join({"", "a", "ID", "Note", "Total", "3 rows", "---", "=", "id", "# b"}) +
               "\",1"};

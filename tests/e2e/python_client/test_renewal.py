@@ -3,6 +3,7 @@
 import threading
 import time
 
+import pytest
 import varve
 from harness import wait_until
 from stand_in import stand_in
@@ -37,3 +38,11 @@ def test_a_pin_that_lapsed_before_its_reply_came_is_replaced():
         node.script = answer
         with varve.connect(node.address) as db, db.snapshot(pin_seconds=1):
             wait_until(lambda: sum(copy[0] == b"PIN" for copy in node.copies) > 1, "another pin")
+
+
+def test_a_repin_that_was_applied_is_not_refused_with_its_renewal():
+    replies = [None, b"+OK", b"-CORRUPT it is"]
+    with stand_in() as node:
+        node.script = lambda _: replies.pop(0)
+        with varve.connect(node.address) as db, pytest.raises(varve.UnknownOutcomeError):
+            db.repin(7, 1)

@@ -97,5 +97,12 @@ class TimedChange:
         interval = seconds / _RENEWALS_PER_LIFETIME
         while self._deadlines.seconds_in_doubt() > interval:
             time.sleep(interval)
-            self.send("REPIN", pin_id, seconds)
+            try:
+                self.send("REPIN", pin_id, seconds)
+            except errors.NoPinError:
+                raise
+            except own(errors.VarveError) as error:
+                raise errors.UnknownOutcomeError(
+                    f"pin {pin_id} was given {seconds} s, which may have passed: {error}"
+                ) from error
         self._deadlines.outwait()
