@@ -13,4 +13,4 @@ Cost: on Amazon, a collection takes 1 s more for each 1,000 objects
 | Each new sample of Amazon's addresses replaced all connections. | Only a lone address counts as a move. Silence still ends the others. | `S3Endpoint.AnotherSampleOfManyAddressesEndsNoConnection` |
 | `AWS_DEFAULT_REGION` was ignored, and other partitions got the wrong host. | Both are used. | `S3Settings.TheDefaultRegionAndItsPartitionChooseTheHost` |
 | A 307 was "the store failed", and a 301 did not name the region. | Both name it. They are not followed, since every request would pay for the detour. | `S3.ARedirectNamesTheBucketsRegion` |
-| A versioned bucket went unnoticed. | A node warns. Collection [already steps past its markers](versioned-bucket-stalls-collection.md). Old versions still take room. | `test_a_node_tells_of_a_bucket_that_keeps_versions` |
+| A versioned bucket went unnoticed. | A node warns. Collection [already steps past its markers](versioned-bucket-stalls-collection.md). Old versions still take room. | `test_a_node_upgrades_a_store_that_had_versioning_and_tells_of_that` |

@@ -10,7 +10,7 @@ records live. A request is dropped after 10 s of silence. The run was not contin
 If that listing fails, the leader now lists from the last record that it deleted, which steps over no markers. After one that took over a second, it does only that for four times as long.
 
 The first attempt listed the whole log once in 1,024 collections. Late creates land below the floor, and 20 of 462 seeds of the simulator found them left there. Deleting by version would defeat what the bucket's owner asked for. A refusal would
-strand existing clusters, since versioning can be suspended but not turned off.
+strand existing clusters, since versioning can be suspended but not turned off. On MinIO it [now has to be suspended](versioned-bucket-gives-old-latches.md).
 
 Tables, manifests and roots leave markers too, but a few for each checkpoint where the log leaves thousands. Such a bucket still needs a lifecycle rule, since deletes free no space.
 

@@ -58,7 +58,9 @@ Task<Status> CheckSecondCreateIsRefused(Store& store, std::string name) {
   const Status second =
       co_await CreateExactly(store, name, Bytes::Copy("second"), Lane::kBulk, kPatience);
   if (!second.ok() && !second.Is(ErrorCode::kExists)) co_return second;
-  CO_ASSIGN_OR_RETURN(const Bytes kept, co_await store.Get(name, {.lane = Lane::kBulk}));
+  // It is read as a latch is, which fails if the store could give old bytes.
+  CO_ASSIGN_OR_RETURN(const Bytes kept,
+                      co_await store.Get(name, {.lane = Lane::kBulk, .changes = true}));
   if (!second.ok() && kept == first) co_return kOk;
   co_return Unsafe("ignores create-if-absent (If-None-Match: *)");
 }

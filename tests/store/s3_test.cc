@@ -174,6 +174,23 @@ TEST(S3, LookThatFailsWithNoCodeGetsTheAdviceOnDrives) {
   EXPECT_THAT(Connect().Look("a"), HasSubstr("Bring that drive back"));
 }
 
+TEST(S3, AVersionOfMiniosIsNoLatch) {
+  constexpr const char* kUuid = "3f1c9a52-7d0e-4b6a-9c11-5e2f8a7b4d60";
+  for (const auto& [name, version, outcome] :
+       std::vector<std::tuple<std::string, std::string, std::string>>{
+           {"MinIO", kUuid, "Suspend"},
+           {"nginx", kUuid, "Suspend"},
+           {"MinIO", "null", "OK"},
+           {"Another", "3f1c9a527d0e4b6a9c115e2f8a7b4d60", "OK"},
+           {"AmazonS3", kUuid, "OK"}}) {
+    const MockS3 server(Script{{.server = name, .headers = {{"x-amz-version-id", version}}}});
+    BlockingStore store = Connect();
+    EXPECT_THAT(Message(store.Wait(store.async().Overwrite("a", Bytes("1")))), HasSubstr(outcome));
+    EXPECT_THAT(Message(store.Get("a", {.changes = true})), HasSubstr(outcome));
+    EXPECT_EQ(Message(store.Get("a")), "OK");
+  }
+}
+
 TEST(S3, LookIsHedgedAndRetried) {
   const MockS3 server(Script{{Response::kStall}, {404}, {503}, {404}});
   BlockingStore store = Connect();

@@ -153,6 +153,12 @@ ServerKind S3Answer::server_kind() const {
   return http.server.starts_with("SeaweedFS") ? ServerKind::kSeaweedFs : ServerKind::kOther;
 }
 
+// A proxy may hide MinIO's name, but not that its versions are UUIDs.
+bool S3Answer::names_minio_version() const {
+  return MayBeMinio(server_kind()) && http.version.size() == 36 &&
+         std::ranges::count(http.version, '-') == 4;
+}
+
 Error S3Answer::Explain(const S3Settings& settings, const S3Request& request) const {
   std::string detail = message;
   if (code == kNotS3) {

@@ -28,6 +28,9 @@ struct S3Answer {
   bool spoils_connection() const;
   Refusal refusal() const;
   ServerKind server_kind() const;
+  // Whether it is about one of several versions that MinIO keeps of an object. While drives are
+  // away, MinIO gives an older one in place of the newest.
+  bool names_minio_version() const;
   // A failure as kUnavailable or kFull, with what the user should check.
   Error Explain(const S3Settings& settings, const S3Request& request) const;
 

@@ -106,9 +106,9 @@ class Transfer {
     response.modified = Header("Last-Modified");
     response.expiration = Header("X-Amz-Expiration");
     if (status >= 300) response.region = Header("X-Amz-Bucket-Region");
+    const std::string_view version = Header("X-Amz-Version-Id");
+    if (version != "null") response.version = version;
     if (request_.method == "HEAD") {
-      const std::string_view version = Header("X-Amz-Version-Id");
-      response.versioned = !version.empty() && version != "null";
       response.has_request_id = *Header("X-Amz-Request-Id") != 0;
       response.error_code = Header("X-Minio-Error-Code");
     }

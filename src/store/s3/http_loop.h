@@ -43,7 +43,7 @@ struct HttpResponse {
   std::string error_code;  // MinIO names its error in a header, for want of a body, after a HEAD.
   std::string expiration;  // When a lifecycle rule will delete the object, if one will.
   std::string region;      // The bucket's, which Amazon gives with a redirect.
-  bool versioned = false;  // The bucket keeps what is deleted.
+  std::string version;     // Empty unless the bucket will keep these bytes once they are replaced.
   // Of a health check of MinIO's, or zero. Unlike `quorum`, it may be that of the default parity.
   int unsettled_quorum = 0;
   int quorum = 0;            // What a health check of MinIO's gives, or zero.

@@ -30,6 +30,17 @@ std::string RangeHeader(const GetOptions& options) {
   return fmt::format("bytes={}-{}", first, first + std::max<uint64_t>(options.size, 1) - 1);
 }
 
+// For an object that changes. A write that replaced nothing has failed, and what it left is never
+// believed. So whatever is read is at least as new as the last write that succeeded.
+Status CheckUnversioned(const S3Channel& channel, const S3Answer& answer) {
+  if (!answer.names_minio_version()) return kOk;
+  return MakeError(ErrorCode::kUnavailable,
+                   "MinIO keeps versions in the bucket {0}, and gives old ones while drives are "
+                   "away, which loses acknowledged writes. Suspend its versioning, as with `mc "
+                   "version suspend ALIAS/{0}`",
+                   channel.settings().bucket);
+}
+
 Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions options,
                               std::function<bool()> abandoned) {
   S3Request request{.method = "GET", .key = channel.settings().prefix + name};
@@ -42,6 +53,7 @@ Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions o
   if (answer.code == "NoSuchKey") co_return MakeError(ErrorCode::kNotFound, "{} is missing", name);
   if (answer.http.status == 416) co_return Bytes();
   if (!answer.ok()) co_return answer.Explain(channel.settings(), request);
+  if (options.changes) CO_RETURN_IF_ERROR(CheckUnversioned(channel, answer));
   if (options.stamp) co_return Bytes(answer.http.modified);
 
   const Bytes& body = answer.http.body;
@@ -135,6 +147,7 @@ Task<Result<Copies>> OverwriteObject(S3Channel& channel, std::string name, Bytes
                           .body = std::move(bytes)};
   const S3Answer answer = co_await channel.Call(request);
   if (!answer.ok()) co_return answer.Explain(channel.settings(), request);
+  CO_RETURN_IF_ERROR(CheckUnversioned(channel, answer));
   co_return answer.resent ? Copies::kSeveral : Copies::kOne;
 }
 

@@ -218,7 +218,7 @@ Task<Status> LookAtOldObjects(S3Channel& channel, ObjectKind kind) {
       .key = channel.settings().prefix + std::ranges::max(objects, {}, &ObjectInfo::size).name};
   const S3Answer answer = co_await channel.Call(request);
   static std::atomic<bool> warned = false;
-  if (answer.http.versioned && !warned.exchange(true)) {
+  if (!answer.http.version.empty() && !warned.exchange(true)) {
     spdlog::warn(
         "the bucket {} keeps versions, so deletes free no space and listings slow down, unless a "
         "lifecycle rule removes old versions and delete markers",

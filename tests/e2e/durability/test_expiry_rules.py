@@ -94,16 +94,6 @@ def test_a_rule_for_a_size_that_no_object_has_yet_is_refused(set_rule):
     assert (result.returncode, "tidy-up" in result.stderr) == (2, True), result
 
 
-@pytest.mark.usefixtures("set_rule")
-def test_a_node_tells_of_a_bucket_that_keeps_versions(start_cluster):
-    enabled = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
-    configure("versioning", enabled)
-    node = node_with_a_table(start_cluster)
-    node.restart()
-    node.stop()
-    assert "keeps versions" in node.log()
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/bucket-expires-live-objects.md")
 def test_a_new_rule_that_is_already_due_loses_no_table(start_cluster, set_rule):
     node_with_a_table(start_cluster).stop()

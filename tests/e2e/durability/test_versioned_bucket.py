@@ -1,0 +1,82 @@
+"""A bucket with versioning, in which MinIO gives an object's old bytes while drives are away."""
+
+import os
+import re
+import time
+
+import pytest
+from durability.test_drives_in_turn import NOTICE_SECONDS, STORE, answer, pool  # noqa: F401
+from durability.test_expiry_rules import configure
+from harness import varve, wait_until
+from minio_server import BUCKET
+from release_data import Release, rows_at, upload
+
+ADVICE = "Suspend its versioning"
+
+
+def set_versioning(status):
+    body = f"<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>"
+    configure("versioning", body.encode())
+
+
+@pytest.fixture(autouse=True)
+def drives(pool):  # noqa: F811
+    return pool(3, parity=1)
+
+
+def test_no_store_is_made_until_versioning_is_suspended():
+    init = ("init", "--store", f"s3://{BUCKET}/new")
+    set_versioning("Enabled")
+    result = varve(*init, check=False)
+    assert (result.returncode, ADVICE in result.stderr) == (1, True), result
+    set_versioning("Suspended")
+    varve(*init)
+
+
+def test_a_node_upgrades_a_store_that_had_versioning_and_tells_of_that(start_cluster, tmp_path):
+    old = Release("0.3.0", tmp_path) / "store"
+    set_versioning("Enabled")
+    upload(old, f"{BUCKET}/old", os.environ)
+    set_versioning("Suspended")
+    node = start_cluster(1, store=f"s3://{BUCKET}/old").leader()
+    expected = rows_at(start_cluster(1, store=old).leader(), "LATEST")
+    assert wait_until(lambda: rows_at(node, "LATEST")) == expected
+    node.stop()
+    assert "keeps versions" in node.log()
+
+
+@pytest.mark.parametrize(("nodes", "killed"), [(1, False), (3, False), (3, True)])
+def test_a_running_cluster_waits_while_versioning_is_on(start_cluster, nodes, killed):
+    cluster = start_cluster(nodes, store=STORE)
+    node = cluster.leader()
+    wait_until(lambda: node.call("PUT", "before", "kept"))
+    set_versioning("Enabled")
+    assert not isinstance(answer(node, "PUT", "during", "unknown"), int)
+    wait_until(lambda: any(ADVICE in each.log() for each in cluster.nodes), "the advice")
+    if killed:
+        for each in cluster.nodes:
+            each.kill()
+    set_versioning("Suspended")
+    if killed:
+        node.start()
+    wait_until(lambda: node.call("PUT", "after", "kept"))
+    assert wait_until(lambda: node.call("MGET", "before", "after")) == [b"kept"] * 2
+
+
+def test_no_acknowledged_write_is_lost_to_an_old_version_of_a_mark(drives, start_cluster):
+    cluster = start_cluster(1, store=STORE)
+    old, acknowledged = cluster.leader(), ["first"]
+    wait_until(lambda: old.call("PUT", "first", "kept"))
+    set_versioning("Enabled")
+    with drives.away(0):
+        for key in range(50):
+            if not isinstance(answer(old, "PUT", key, "kept"), int):
+                break
+            acknowledged.append(key)
+        old.kill()
+        time.sleep(NOTICE_SECONDS)  # Or MinIO would heal the last records.
+    set_versioning("Suspended")
+    with drives.away(1):
+        new = cluster.add_node(wait=False)
+        wait_until(lambda: re.search("waiting for|cannot |leads epoch", new.log()))
+    assert wait_until(lambda: new.call("MGET", *acknowledged)) == [b"kept"] * len(acknowledged)
