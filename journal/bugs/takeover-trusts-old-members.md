@@ -2,7 +2,7 @@
 
 State: fixed
 
-Cost: a takeover from a leader of 0.3.0 needs `--panel-is-dead`; fresh reads wait for the store until enough followers are upgraded
+Cost: a takeover from a leader of 0.3.0 needs `--panel-is-dead`; fresh reads wait for the store until enough followers are upgraded; nobody leads for 32 s after a takeover by the old tool
 
 **Found by** a model-made test of upgrades. A cut-off leader of 0.3.0 acknowledged 20 writes after a takeover, and all were lost. A deputy of 0.3.0 let a thawed leader serve stale reads.
 
@@ -12,6 +12,8 @@ Cost: a takeover from a leader of 0.3.0 needs `--panel-is-dead`; fresh reads wai
 
 A second test found the same mistake in the wait after a reboot, so that too now needs the bound. [A ledger entry of 0.3.0](image-of-an-old-members-disk.md) was trusted too far as well.
 
-The tool of 0.3.0 still does not wait, and nothing in a later node can make it.
+The tool of 0.3.0 does not wait, and we had thought that no node could make up for it. [A review](../review-of-later-proofs.md) saw that the next leader can. A start with no leader now names the panel that its writer has ended.
+If it does not, readers treat that panel as holding a lease of 32 s. That alone was not enough: the tool's second record confirms the old leader's last writes, which the panel's reads lack. So there it confirms nothing, and the next start does.
+The same wait follows a node of 0.3.0 that may not lead and leaves an epoch vacant, since its start looks the same. A next leader that runs 0.3.0 still does not wait.
 
-**Tests.** `Dismissing.ATakeoverDoesNotTryToOutwaitAPanelThatNeverLapses`, `OldDeputy.GetsNoSeat`.
+**Tests.** `Dismissing.ATakeoverByTheOldTool*`, `Dismissing.ATakeoverDoesNotTryToOutwaitAPanelThatNeverLapses`, `OldDeputy.GetsNoSeat`.

@@ -122,8 +122,8 @@ Task<Status> Campaign::Seal() {
   const LogPosition end = tailer_.next();
   const std::optional<Latches> latches = tailer_.last_latches();
   // Until then, its leader can confirm records beyond any end that is found (D3).
-  if (const std::optional<Panel> panel = tailer_.last_panel();
-      panel && !PLANTED_BUG("earlier_panel_dismissed")) {
+  const std::optional<Panel> panel = tailer_.last_panel();
+  if (panel && !PLANTED_BUG("earlier_panel_dismissed")) {
     CO_RETURN_IF_ERROR(co_await CloseGate(end, latches));
     if (!co_await dismiss_(*panel)) co_return kOk;
   }
@@ -170,6 +170,7 @@ Task<Status> Campaign::Seal() {
   if (!proved) co_return Dispute(end);
   end_ = end;
   lease_over_at_ = tailer_.tail().lease.over_at();
+  ended_panel_ = panel && name_.empty() ? std::optional(panel->id) : std::nullopt;
   co_return kOk;
 }
 
@@ -278,7 +279,8 @@ Status Campaign::Dispute(LogPosition end) {
 
 Record Campaign::OwnStart(LogPosition end) const {
   Record start{.position = {epoch_, end.slot},
-               .body = EpochStart{{epoch_, name_, peer_address_}, end.epoch}};
+               .body = EpochStart{{epoch_, name_, peer_address_}, end.epoch},
+               .ended_panel = ended_panel_};
   if (made_.empty()) return start;
   std::vector<Latch> left = made_;
   std::vector<Round> rounds = TakeRounds(left);

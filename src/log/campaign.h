@@ -84,6 +84,7 @@ class Campaign {
   Stage stage_ = Stage::kNew;
   std::optional<LogPosition> end_;  // The first position that no earlier leader can confirm.
   Instant lease_over_at_;
+  std::optional<PanelId> ended_panel_;  // As in the start.
   // Where the store last showed more of the log than the tailer had found.
   std::optional<LogPosition> disputed_;
   bool trusts_absence_ = false;

@@ -77,6 +77,9 @@ struct Record {
   OptionalFields optional_fields;
   // Set in all of an epoch's records, or in none.
   std::optional<Latches> latches;
+  // In a start that names no leader: the panel before it, which its writer has dismissed or
+  // outwaited. The `takeover` of 0.3.0 did neither.
+  std::optional<PanelId> ended_panel;
 
   const EpochStart* start() const { return std::get_if<EpochStart>(&body); }
   size_t bytes() const;

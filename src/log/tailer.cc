@@ -4,6 +4,8 @@
 #include <ranges>
 #include <vector>
 
+#include <spdlog/spdlog.h>
+
 #include "base/async.h"
 #include "base/hooks.h"
 #include "log/listing.h"
@@ -452,9 +454,18 @@ bool Tailer::ConfirmOwn(const Record& start) {
 void Tailer::Append(Record record) {
   next_ = record.next();
   const bool trusted = PLANTED_BUG("unconfirmed_record_applied") && record.start() == nullptr;
-  confirmed_ = std::max(confirmed_, trusted ? record.position.slot : record.confirmed);
   const Instant now = Now();
   tail_.OnRecord(record, now);
+  tail_.lease.WatchPanel(last_panel(), record, now);
+  // The panel's reads lack its leader's last records, so nobody may show those until it has lapsed.
+  if (!tail_.lease.left_to_panel()) {
+    confirmed_ = std::max(confirmed_, trusted ? record.position.slot : record.confirmed);
+  } else if (record.start() != nullptr) {
+    spdlog::info(
+        "0.3.0 left epoch {} vacant. If it still is, the next leader waits {:.0f} s for "
+        "the last one's deputies",
+        record.position.epoch.number, kTimeToOutwait / 1.0s);
+  }
   tail_.lease.OnConfirmed(std::min(confirmed_, record.position.slot));
   unconfirmed_.push_back({std::move(record), now});
   EnterStartedEpochs();
