@@ -11,7 +11,7 @@ fences in the cluster's store would reach any depth, but `backup` does not use t
 
 A copy made after the newest backup descends from it as truly as the original does, so the first of them to back up is taken, and no backup is harmed.
 
-A cluster that had forgotten that leader was at first taken too. It is now refused, unless the operator says that it is the original. Remembering more would only move the limit, and the state is written to the log whenever it changes.
+A cluster that had forgotten that leader was at first taken too. It is now refused, unless the operator says that it is the original. Remembering more would only move the limit, and the state is written to the log whenever it changes. Nor can that list simply grow: 0.3.0 takes a state with more than 32 for damaged, so a rolling upgrade would stop its nodes.
 
 A tester of the operator's tools then found the other side open: a backup that recorded no leader took any copy. That is every backup of c7f69b5, and one at a
 pin that is older than 32 leaders. The rows must now show it, as for a backup that names no cluster, which costs one scan of the keys. That is exact while the

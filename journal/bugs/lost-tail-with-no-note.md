@@ -1,8 +1,8 @@
 # A directory that loses its last records is served in silence
 
-State: open
+State: fixed, but for the last second, and for a store that is put back whole
 
-Cost: none yet
+Cost: in a directory or on Amazon's S3, a listing, a create and a delete each second; accepting a loss takes one more `rm`
 
 **Found by** the review of known bugs.
 
@@ -10,7 +10,10 @@ Cost: none yet
 
 **Cause.** Nothing else in a directory says how long the log was. The only witness is [each node's note](k5-lost-log-tail-is-silent.md), which trails by up to 100 ms.
 
-**Why no fix can exist.** Put the whole store back to how it was before those records, and start a node with an empty disk. All that it can read is, byte for byte, what it would read had the
-leader been killed at that moment. There it must serve, so here it does too. Marks in a directory would catch the loss of the records alone, for a second sync in each commit. They would bring no write back, and were not built.
+**Fix.** [A review](../review-of-later-proofs.md) saw that the argument below covers only a store that is put back whole. Once a second, the leader now replaces an empty object in `reached/`, whose name is that of
+its last confirmed batch. A starting node judges it as it does its own note. No commit waits for it. It is not renewed in a full store, where it would take an inode that was freed for the log.
 
-**Test.** `test_new_node_serves_no_old_value_from_a_shortened_log`.
+**Why no fix can exist for the rest.** Put the whole store back to how it was before those records, and start a node with an empty disk. All that it can read is, byte for byte, what it would read had the
+leader been killed at that moment. There it must serve, so here it does too. Marks in a directory would catch the last second too, for a second sync in each commit. They would bring no write back, and were not built.
+
+**Tests.** `test_new_node_refuses_a_shortened_log_until_the_loss_is_accepted`. `test_new_node_serves_no_old_value_if_the_last_moment_is_lost` is expected to fail.

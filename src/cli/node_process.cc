@@ -11,7 +11,9 @@
 #include "cli/file_stamp.h"
 #include "cli/store_trials.h"
 #include "cli/store_wait.h"
+#include "custody/log_walk.h"
 #include "custody/old_peers_watch.h"
+#include "custody/reached.h"
 #include "net/host_clock.h"
 
 namespace varve {
@@ -53,6 +55,12 @@ Task<> WatchIdentity(OwnedStore& store, Promise<Error> failure) {
 Task<> NoteIn(OwnedStore& store, LogPosition position) {
   store.Note(position);
   co_return;
+}
+
+std::optional<LogPosition> LastLedBy(const Node& node) {
+  const ViewPtr view = node.view();
+  if (!view->leading || view->last_batch.epoch != view->leadership->epoch) return std::nullopt;
+  return LogPosition{view->last_batch.epoch, view->last_batch.slot};
 }
 
 // A node that took clients while it replayed the log would keep them all waiting. But one that is
@@ -156,6 +164,16 @@ Task<> NodeProcess::KeepNote(bool checked) {
   protocol_.Call([this] { node_->Inform(std::bind_front(&ConfirmedNote::Note, &*note_)); });
 }
 
+void NodeProcess::WatchLog(ClusterId cluster) {
+  watches_.Spawn(WalkLog(
+      *owned_store_, cluster, [this] { return LastLedBy(*node_); },
+      [this] { protocol_.Post([this] { node_->AskForCheckpoint(); }); }));
+  // In a full store, it would take room that was made for the log.
+  watches_.Spawn(KeepReached(*owned_store_, cluster, [this] {
+    return node_->view()->state->store_full ? std::nullopt : LastLedBy(*node_);
+  }));
+}
+
 Task<Status> NodeProcess::KeepTryingStore() {
   co_return co_await WatchStore(
       *store_, tried_out_, [this] { return node_->view()->leading; },
@@ -204,7 +222,8 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                         .cache = cache_.get(),
                         .cluster = identity.id,
                         .read_ahead = read_ahead_.get(),
-                        .place = place};
+                        .place = place,
+                        .host = FindHost(options_.store.url)};
   protocol_.Call([&] {
     node_ = std::make_unique<Node>(
         NodeEnvironment{.storage = storage,
@@ -235,6 +254,8 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   }
   const bool note_is_read = note_ && co_await note_->Read();
   if (note_is_read) CO_RETURN_IF_ERROR(co_await CheckNote());
+  CO_RETURN_IF_ERROR(
+      co_await OutwaitOutage<Done>(*store_, [&] { return CheckReached(*store_, identity.id); }));
   CO_RETURN_IF_ERROR(co_await OutwaitMisses<Done>(
       *store_, [this] { return RunOn(protocol_, [this] { return node_->Start(); }); }));
   protocol_.Call([this] { node_->Inform(std::bind_front(NoteIn, std::ref(*owned_store_))); });
@@ -242,6 +263,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   watches_.Spawn(
       WatchOldPeers(*owned_store_, *old_peers, [this] { return node_->view()->leading; }));
   watches_.Spawn(reach_.Watch(*owned_store_, *node_));
+  WatchLog(identity.id);
   co_await AwaitReplay(*node_);
 
   // Until now clients were refused, and so went elsewhere. A write that had waited at the port for

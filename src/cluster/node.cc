@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "base/limits.h"
 #include "cluster/context/context.h"
 #include "cluster/deputies/ages.h"
 #include "cluster/deputies/deputy.h"
@@ -159,6 +160,11 @@ void Node::Stop() {
 
 void Node::Submit(std::vector<Submission> submissions) {
   if (context_) context_->forwarder.Submit(std::move(submissions));
+}
+
+void Node::AskForCheckpoint() {
+  const Instant now = Now();
+  Submit({{.proposal = {.command = CutNow{}}, .arrived = now, .deadline = now + kRequestTimeout}});
 }
 
 const Member& Node::self() const { return shared_->self; }

@@ -41,6 +41,9 @@ class Node {
   // last record applied that is not a start.
   void Inform(std::function<Task<>(LogPosition)> note);
 
+  // On the protocol executor. Asks the leader for a checkpoint, and waits for no answer.
+  void AskForCheckpoint();
+
   // Any thread may call these.
   const Member& self() const;
   const Tuning& tuning() const;

@@ -4,20 +4,19 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include <fstream>
 #include <mutex>
 #include <optional>
 
 #include "base/hooks.h"
 #include "store/directory/mount.h"
 #include "store/file.h"
+#include "store/place.h"
 #include "store/workers.h"
 
 namespace varve {
 namespace {
 
 constexpr const char* kFileName = "ledger";
-constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
 // A log names the newest process that has served, or one shortly before it.
 constexpr size_t kMostBytesRead = 64 * kKiB;
 constexpr Duration kDiskPatience = 1s;
@@ -91,8 +90,7 @@ class LedgerFile {
   // A lock keeps out only the processes of one running kernel, and only on one device.
   static Result<std::string> ScopeOfLock(const File& file) {
     ASSIGN_OR_RETURN(const struct stat status, file.Stat());
-    std::string boot;
-    if (!(std::ifstream(kBootIdPath) >> boot)) return SystemError("read", kBootIdPath);
+    ASSIGN_OR_RETURN(const std::string boot, ReadBootId());
     return fmt::format("  {} {}\n", boot, status.st_dev);
   }
 

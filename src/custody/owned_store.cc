@@ -44,6 +44,11 @@ class OwnedStore::Claim {
     noted_.newest = position;
   }
 
+  void Suspect(LogPosition position) {
+    const std::lock_guard lock(mutex_);
+    noted_.suspect = position;
+  }
+
   Task<Status> Check(Lane lane) {
     if (owner_ == Owner::kThis) CO_RETURN_IF_ERROR(co_await Examine(lane));
     if (owner_ == Owner::kThis) co_return kOk;
@@ -134,6 +139,7 @@ class OwnedStore::Claim {
     // Found by the last check. If the newest was written after a rollback, this one still shows it.
     LogPosition found;
     Instant found_at = kLongAgo;
+    std::optional<LogPosition> suspect;
   };
 
   Task<Status> CheckIsThere(std::string name, Lane lane) {
@@ -199,13 +205,16 @@ class OwnedStore::Claim {
     if (noted.found.slot != Slot{} && noted.found != noted.newest) {
       checks.push_back(Start(scope, HasLost(store_, id_, noted.found)));
     }
+    if (noted.suspect) checks.push_back(Start(scope, HasLost(store_, id_, *noted.suspect)));
     for (const auto& check : checks) {
       // A damaged root shows nothing either way.
       const Result<bool> lost = co_await check;
       if (lost.ok() ? *lost : lost.Is(ErrorCode::kUnavailable)) co_return lost;
     }
     const std::lock_guard lock(mutex_);
-    if (asked_at > noted_.found_at) noted_ = {noted_.newest, noted.newest, asked_at};
+    if (noted_.suspect == noted.suspect) noted_.suspect.reset();
+    if (asked_at > noted_.found_at)
+      noted_ = {noted_.newest, noted.newest, asked_at, noted_.suspect};
     co_return false;
   }
 
@@ -250,6 +259,8 @@ OwnedStore::OwnedStore(Store& store, std::string_view id_name, ClusterId id)
     : store_(store), claim_(std::make_shared<Claim>(store, id_name, id)) {}
 
 void OwnedStore::Note(LogPosition position) { claim_->Note(position); }
+
+void OwnedStore::Suspect(LogPosition position) { claim_->Suspect(position); }
 
 Task<Status> OwnedStore::Check() { return claim_->Check(Lane::kLog); }
 

@@ -28,6 +28,10 @@ class OwnedStore : public Store {
   // record is looked for beside it, up to ten times a second.
   void Note(LogPosition position);
 
+  // Takes an older such record, which seems to be gone. It is looked for until it has been found,
+  // or a root covers it.
+  void Suspect(LogPosition position);
+
   // Reads the id back now.
   Task<Status> Check();
   // Does so again and again, and says why once the store is no longer this one.

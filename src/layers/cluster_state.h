@@ -110,6 +110,7 @@ struct ClusterState {
   // When no leader wrote the log, on the steady clock and oldest first. The retention skips them.
   std::vector<TimeSpan> standstills;
   std::optional<Residence> residence;
+  std::optional<StoreHost> host;  // Of that residence.
 };
 
 // Whether a value from the store or from a peer is one that a node could have written. Sums and

@@ -84,6 +84,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
   BeginReign({view->leadership->epoch.nonce, view->applied_ts()}, clock_.Read().ts, state_);
   state_.residence.reset();
   if (storage.place) state_.residence = {epoch_.number, *storage.place};
+  state_.host = storage.host;
   state_changed_ = true;
 }
 

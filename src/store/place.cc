@@ -3,10 +3,12 @@
 #include <sys/utsname.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include <absl/strings/strip.h>
 
 #include "base/envelope.h"
+#include "store/directory/mount.h"
 #include "store/file.h"
 #include "store/s3/settings.h"
 
@@ -29,13 +31,42 @@ std::string Variable(const char* name) {
   return std::string(absl::NullSafeStringView(std::getenv(name)));
 }
 
+// Unset for a bucket.
+std::optional<std::filesystem::path> DirectoryOf(const std::string& url) {
+  if (url.starts_with("s3://")) return std::nullopt;
+  return std::string(absl::StripPrefix(url, "file://"));
+}
+
+// Linux gives the namespace of the machine's own name a fixed inode.
+bool HasMachinesOwnName() {
+  constexpr ino_t kFirstNamespace = 0xeffffffe;
+  struct stat status{};
+  return stat("/proc/self/ns/uts", &status) == 0 && status.st_ino == kFirstNamespace;
+}
+
 }  // namespace
+
+std::optional<StoreHost> FindHost(const std::string& url) {
+  const auto path = DirectoryOf(url);
+  utsname machine{};
+  if (!path || !HasMachinesOwnName() || uname(&machine) != 0) return std::nullopt;
+  const Result<File> directory = File::OpenDirectory(*path, /*create=*/false);
+  const Result<std::string> boot = ReadBootId();
+  if (!directory.ok() || !boot.ok() || !IsOnLocalMount(*directory)) return std::nullopt;
+  return StoreHost{Checksum(machine.nodename), Checksum(*boot)};
+}
+
+Result<std::string> ReadBootId() {
+  constexpr const char* kPath = "/proc/sys/kernel/random/boot_id";
+  std::string boot;
+  if (!(std::ifstream(kPath) >> boot)) return SystemError("read", kPath);
+  return boot;
+}
 
 Task<Result<std::optional<StorePlace>>> FindPlace(Store& store, std::string url,
                                                   std::string object) {
-  if (!url.starts_with("s3://")) {
-    const std::filesystem::path directory = std::string(absl::StripPrefix(url, "file://"));
-    CO_ASSIGN_OR_RETURN(const StorePlace place, PlaceOfFile(directory / object));
+  if (const auto directory = DirectoryOf(url)) {
+    CO_ASSIGN_OR_RETURN(const StorePlace place, PlaceOfFile(*directory / object));
     co_return place;
   }
   CO_ASSIGN_OR_RETURN(const S3Settings settings, S3Settings::Parse(url, Variable));

@@ -18,6 +18,25 @@ struct StorePlace {
   uint64_t birth = 0;    // Of one object's inode, or of its key and date.
 };
 
+// The machine that has a store on a disk of its own, which no other can share. An image of that
+// disk keeps the store's birth, so only this tells it apart. A machine may be renamed while it
+// runs, and may reboot, so another differs in both hashes.
+struct StoreHost {
+  bool IsApartFrom(const StoreHost& other) const {
+    return name != other.name && boot != other.boot;
+  }
+
+  uint64_t name = 0;
+  uint64_t boot = 0;
+};
+
+// Unset unless the store is on a local file system. Unset in a container too, whose name may be new
+// at each start.
+std::optional<StoreHost> FindHost(const std::string& url);
+
+// What the kernel has drawn at its start.
+Result<std::string> ReadBootId();
+
 // `object` is one that is never written again. Unset if the store does not show it.
 Task<Result<std::optional<StorePlace>>> FindPlace(Store& store, std::string url,
                                                   std::string object);

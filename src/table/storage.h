@@ -60,6 +60,7 @@ struct Storage {
   // If null, each page of a scan reads only for itself.
   ReadAheadPool* read_ahead = nullptr;
   std::optional<StorePlace> place;
+  std::optional<StoreHost> host;
 
   void NoteProgress() const {
     if (progress != nullptr) ++*progress;

@@ -7,6 +7,7 @@
 #include "catalog/format2.h"
 #include "catalog/identity.h"
 #include "catalog/roots.h"
+#include "custody/log_walk.h"
 #include "custody/owned_store.h"
 #include "custody/rollback.h"
 #include "sim/world/sandbox.h"
@@ -157,7 +158,7 @@ TEST_F(Rollback, OfARecordThatLandedAfterTheNextIsSeen) {
   EXPECT_TRUE(box_.Run(store_.Create(Name(3), {}, Lane::kLog)).Is(ErrorCode::kCorrupt));
 }
 
-// Expected to fail: only a look for every record since the cut would show any gap.
+// Expected to fail: only the next walk of the log shows this gap.
 TEST_F(Rollback, ThatSparesARecordWhichLandedMeanwhileFailsTheNextCreate) {
   for (const int64_t slot : {1, 2, 3}) {
     ASSERT_TRUE(box_.Run(store_.Create(Name(slot), {}, Lane::kLog)).ok());
@@ -233,6 +234,74 @@ class VanishedDrive : public Rollback {
   LikeMinio minio_{box_.store()};
   OwnedStore owned_{minio_, kIdentityName, kCluster};
 };
+
+// A leader has confirmed five records.
+class Gap : public VanishedDrive {
+ protected:
+  void TearDown() override {
+    walk_.Cancel();
+    VanishedDrive::TearDown();
+  }
+  void Lead(OwnedStore& store) {
+    for (const int64_t slot : {1, 2, 3, 4, 5}) Confirm(slot);
+    store.Note({kOld, {5}});
+    walk_.Spawn(
+        WalkLog(store, kCluster, [] { return LogPosition{kOld, {5}}; }, [this] { ++asked_; }));
+    box_.RunFor(3s);
+    EXPECT_EQ(asked_, 0);
+  }
+
+  int asked_ = 0;
+  TaskScope walk_;
+};
+
+TEST_F(Gap, ThatNoCheckpointCoversEndsTheLog) {
+  Lead(store_);
+  objects_.Remove(Name(2));
+  box_.RunFor(15s);
+  EXPECT_TRUE(box_.Run(store_.Create(Name(6), {}, Lane::kLog)).Is(ErrorCode::kCorrupt));
+}
+
+TEST_F(Gap, ThatACheckpointCoversCostsNothing) {
+  Lead(store_);
+  objects_.Remove(Name(2));
+  box_.RunFor(3s);
+  EXPECT_GT(asked_, 0);
+  Checkpoint(3);
+  box_.RunFor(15s);
+  EXPECT_TRUE(box_.Run(store_.Create(Name(6), {}, Lane::kLog)).ok());
+}
+
+TEST_F(Gap, IsNotCoveredIfTheRootHasGoneToo) {
+  Checkpoint(1);
+  Lead(store_);
+  objects_.Remove(RootName(2));
+  objects_.Remove(Name(3));
+  box_.RunFor(3s);
+  EXPECT_EQ(asked_, 0);
+  EXPECT_TRUE(box_.Run(store_.Create(Name(6), {}, Lane::kLog)).Is(ErrorCode::kCorrupt));
+}
+
+TEST_F(Gap, IsNotSuspectedOfRecordsThatAreCollectedDuringTheListing) {
+  Lead(store_);
+  SimStore::Trap listing(objects_, {StoreOp::kList, "log/"}, Fate::kHold);
+  box_.RunFor(3s);
+  Checkpoint(3);
+  objects_.Remove(Name(2));
+  listing.Release();
+  box_.RunFor(3s);
+  EXPECT_EQ(asked_, 0);
+}
+
+TEST_F(Gap, ThatIsOnlyReportedCostsOnlyTime) {
+  Lead(owned_);
+  const Bytes kept = *objects_.Read(Name(2));
+  objects_.Remove(Name(2));
+  box_.RunFor(15s);
+  EXPECT_TRUE(box_.Run(owned_.Create(Name(6), {}, Lane::kLog)).Is(ErrorCode::kUnavailable));
+  objects_.Write(Name(2), kept);
+  EXPECT_TRUE(box_.Run(owned_.Create(Name(7), {}, Lane::kLog)).ok());
+}
 
 TEST_F(VanishedDrive, FailsACreateThatLandedInTheBareMountPoint) {
   SimStore::Trap slow(objects_, {.op = StoreOp::kCreate}, Fate::kHold);

@@ -122,11 +122,14 @@ void Follower::NoteLeadership() {
 }
 
 bool Follower::MayBeOnACopy() const {
-  const std::optional<Residence>& last = node_.replica.view().state->residence;
-  const std::optional<StorePlace>& place = node_.shared.environment.storage.place;
+  const ClusterState& state = *node_.replica.view().state;
+  const std::optional<Residence>& last = state.residence;
+  const Storage& own = node_.shared.environment.storage;
   const Tail& tail = tailer_.tail();
-  return !node_.shares_store && !tail.handover && last && last->epoch == tail.last_writer &&
-         place && place->IsApartFrom(last->place);
+  if (node_.shares_store || !last || last->epoch != tail.last_writer) return false;
+  if (tail.handover) return false;
+  return (own.place && own.place->IsApartFrom(last->place)) ||
+         (own.host && state.host && own.host->IsApartFrom(*state.host));
 }
 
 void Follower::RefuseOtherStore() {

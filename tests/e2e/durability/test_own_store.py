@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 import redis
@@ -192,6 +193,70 @@ def test_a_cluster_and_an_image_of_its_disk_do_not_both_take_writes(start_cluste
     expect_one_cluster(cluster.nodes)
 
 
+def after_a_boot(tmp_path, name):
+    """Put before a command, this shows it a new boot id, in a namespace of its own."""
+    (tmp_path / name).write_text(name)
+    script = f'mount --bind {tmp_path / name} /proc/sys/kernel/random/boot_id && exec "$@"'
+    return ["unshare", "--mount", "sh", "-c", script, "sh"]
+
+
+def in_a_container(name):
+    return ["unshare", "--uts", "sh", "-c", f'hostname {name} && exec "$@"', "sh"]
+
+
+def under_another_name(tmp_path):
+    library, source = tmp_path / "other_name.so", Path(__file__).with_name("other_name.c")
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, source], check=True)
+    return ["env", f"LD_PRELOAD={library}"]
+
+
+def skip_unless_it_runs(prefix):
+    if subprocess.run([*prefix, "true"], check=False).returncode != 0:
+        pytest.skip("cannot make a namespace here")
+
+
+def test_node_on_an_image_on_another_machine_does_not_lead(start_cluster, tmp_path):
+    if Path("/proc/self/ns/uts").stat().st_ino != 0xEFFFFFFE:
+        pytest.skip("a container cannot tell its machine")
+    disk, image, point = (tmp_path / name for name in ("disk", "image", "point"))
+    subprocess.run(["mkfs.ext4", "-q", disk, "256M"], check=True)
+    on_image(disk, point, "init", "--store", point / "store")
+    elsewhere = [*after_a_boot(tmp_path, "second"), *under_another_name(tmp_path)]
+    skip_unless_it_runs(elsewhere)
+    cluster = start_cluster(nodes=0, store=point / "store")
+    original = cluster.add_node(prefix=with_image(disk, point))
+    for _ in range(2):
+        wait_until(lambda: original.call("SET", "k", "real"))
+    original.pause()
+    subprocess.run(["sync", "-f", f"/proc/{original.process.pid}/root{point}"], check=True)
+    subprocess.run(["cp", disk, image], check=True)
+    staging = cluster.add_node(wait=False, prefix=[*with_image(image, point), *elsewhere])
+    expect_exit(staging, "--store-has-moved")
+    assert "claimed" not in staging.log()
+
+
+@pytest.mark.parametrize("change", ["reboot", "new name", "reboot and new container", "move"])
+def test_node_leads_on_its_own_disk_after_a_crash(start_cluster, store, tmp_path, change):
+    reboot, renamed = after_a_boot(tmp_path, "second"), under_another_name(tmp_path)
+    before, after = {
+        "reboot": ([], reboot),
+        "new name": ([], renamed),
+        "reboot and new container": (in_a_container("one"), [*reboot, *in_a_container("two")]),
+        "move": ([], [*reboot, *renamed]),
+    }[change]
+    skip_unless_it_runs(after)
+    cluster = start_cluster(nodes=0, store=store)
+    node = cluster.add_node(prefix=before)
+    for _ in range(2):
+        wait_until(lambda: node.call("SET", "k", "real"))
+    node.kill()
+    if change == "move":
+        varve("takeover", "--store-has-moved", "--store", store)
+    node = cluster.add_node(prefix=after)
+    assert wait_until(lambda: node.call("GET", "k")) == b"real"
+    wait_until(lambda: node.call("SET", "k", "later"))
+
+
 @pytest.mark.parametrize("how", ["stopped and copied", "killed and renamed"])
 def test_store_that_has_moved_needs_no_operator(start_cluster, store, tmp_path, how):
     node = start_cluster(nodes=1, store=store).nodes[0]
@@ -243,6 +308,7 @@ def test_lost_end_of_the_log_is_reported_until_it_is_accepted(start_cluster, tmp
     node.start(wait=False)
     expect_exit(node, f"delete {node.cache_dir}/confirmed")
     (node.cache_dir / "confirmed").unlink()
+    shutil.rmtree(store / "reached", ignore_errors=True)
     node.start()
     assert node.call("GET", "k") == b"old"
 

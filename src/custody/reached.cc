@@ -1,0 +1,74 @@
+#include "custody/reached.h"
+
+#include "base/async.h"
+#include "custody/rollback.h"
+#include "store/object_id.h"
+
+namespace varve {
+namespace {
+
+constexpr std::string_view kPrefix = "reached/";
+constexpr Duration kInterval = 1s;
+
+std::string ReachedName(ClusterId cluster, LogPosition position) {
+  return fmt::format("{}{:016x}-{:016x}-{:016x}-{:016x}", kPrefix, position.epoch.number,
+                     position.epoch.nonce, position.slot, cluster.value);
+}
+
+Task<Result<std::vector<LogPosition>>> ListReached(Store& store, ClusterId cluster) {
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await store.List(std::string(kPrefix), "", Lane::kClient));
+  std::vector<LogPosition> positions;
+  for (const ObjectInfo& object : objects) {
+    const auto field = [&object](size_t index) {
+      return HexField(object.name, kPrefix.size() + 17 * index).value_or(0);
+    };
+    const LogPosition position{{static_cast<int64_t>(field(0)), field(1)},
+                               {static_cast<int64_t>(field(2))}};
+    if (ReachedName(cluster, position) == object.name) positions.push_back(position);
+  }
+  co_return positions;
+}
+
+Task<Status> Replace(Store& store, ClusterId cluster, LogPosition last) {
+  CO_ASSIGN_OR_RETURN(const auto positions, co_await ListReached(store, cluster));
+  std::vector<std::string> doomed;
+  for (const LogPosition position : positions) {
+    if (position.slot >= last.slot) co_return kOk;
+    doomed.push_back(ReachedName(cluster, position));
+  }
+  // They must not pile up in a store that refuses deletes.
+  if (doomed.size() > 1) {
+    CO_RETURN_IF_ERROR(co_await store.Delete({doomed.begin(), doomed.end() - 1}));
+  }
+  CO_RETURN_IF_ERROR(co_await store.Create(ReachedName(cluster, last), {}, Lane::kClient));
+  if (doomed.empty()) co_return kOk;
+  co_return co_await store.Delete({doomed.back()});
+}
+
+}  // namespace
+
+Task<> KeepReached(Store& store, ClusterId cluster, LastLed last_led) {
+  for (;; co_await Sleep(kInterval)) {
+    const std::optional<LogPosition> last = last_led();
+    if (last && !NeedsLatches(store)) std::ignore = co_await Replace(store, cluster, *last);
+  }
+}
+
+Task<Status> CheckReached(Store& store, ClusterId cluster) {
+  if (NeedsLatches(store)) co_return kOk;
+  CO_ASSIGN_OR_RETURN(const auto positions, co_await ListReached(store, cluster));
+  for (const LogPosition position : positions) {
+    CO_ASSIGN_OR_RETURN(const bool lost, co_await HasLost(store, cluster, position));
+    if (!lost) continue;
+    co_return MakeError(
+        ErrorCode::kCorrupt,
+        "{} was confirmed, but is missing from the store, which has lost records or was copied "
+        "while in use. Put them back. To accept the loss of the last writes, stop all nodes and "
+        "delete {} in the store",
+        RecordName(position), kPrefix);
+  }
+  co_return kOk;
+}
+
+}  // namespace varve
