@@ -23,8 +23,8 @@ The same plan was run with other schedules, by giving the stage another seed. Th
 
 | | Before | After |
 | --- | --- | --- |
-| Epochs | 10, 11, 22 | 25, 13, 12 |
-| Events, millions | 8.5, 16.8, 21.0 | 18.4, 18.8, 20.3 |
+| Epochs | 10, 11, 4, 22, 25, 15 | 25, 13, 12, 20, 25, 16, 25 |
+| Events, millions | 8.5, 16.8, 56.5, 21.0, 12.6, 14.0 | 18.4, 18.8, 20.3, 24.7, 22.9, 14.5, 11.9 |
 
 | Seeds | Commit | Epochs | For each fault | Events for each fault | For each simulated second | Seeds with more epochs than on the other commit |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -37,5 +37,6 @@ The same plan was run with other schedules, by giving the stage another seed. Th
 and it did so once before and nine times after. The 65 seeds that had no such ending took 356 s and 362 s.
 
 **Fix.** The test fails beyond 32 million events, which is what 900 s allowed at the speed of the last run that passed. The timeout stays at an hour, and only ends a hang.
+One of the 13 schedules above would exceed that bound, as it would have the timeout. So a redraw can still fail the test, but it then does so on every machine.
 
 **Test.** `Simulation.LargeCluster`.
