@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "base/types.h"
-#include "layers/cluster_state.h"
+#include "layers/timeline.h"
 
 namespace varve {
 
@@ -16,13 +16,14 @@ class LostTime {
   static constexpr Duration kMemory = 1min;
 
   // Call first. The clock may have lost time under earlier leaders, or while there was none.
-  void Inherit(Instant now, const ClusterState& state);
+  // This node's wall clock is `fast_by` ahead of the store's.
+  void Inherit(Instant now, const Timeline& timeline, Duration fast_by);
   // The store's date is this far ahead of the cluster's clock.
   void Hear(Instant now, Duration lead);
 
   // As of the last lead heard. It errs high, but is zero for a loss that the store's whole seconds
   // could hide, which is less than kDeadlineSlack.
-  Duration most() const;
+  Duration most(const Timeline& timeline) const;
 
  private:
   // A delay makes a reading too low, so only the highest of each period counts.

@@ -79,7 +79,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
   // Before the first batch there is no history for a step to put at risk.
   const Duration gained = clock_.Read().gained;
   if (view->last_batch.slot == Slot{}) inherited.steady = {-gained, -gained};
-  lost_time_.Inherit(Now(), state_);
+  lost_time_.Inherit(Now(), state_.timeline, LaterDate(store_) - StoreDate(store_));
   HearStore();
   BeginReign({view->leadership->epoch.nonce, view->applied_ts()}, clock_.Read().ts, state_);
   state_.residence.reset();
@@ -262,7 +262,7 @@ Status Sequencer::WatchDeadline(const Command& command) {
   const NotAfter not_after = DeadlineOf(command);
   if (const Timestamp now = not_after ? clock_.Read().ts : Timestamp::Max(); not_after > now) {
     HearStore();
-    const Duration lost = lost_time_.most();
+    const Duration lost = lost_time_.most(state_.timeline);
     const Timestamp deadline = *not_after - lost;
     if (deadline <= now) {
       return MakeError(ErrorCode::kOverloaded,

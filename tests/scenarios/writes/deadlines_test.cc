@@ -200,6 +200,32 @@ TEST(FirstLeader, CountsTheTimeThatItsSlowClockHasLostSinceInit) {
   EXPECT_EQ(Outcome(node.Submit(booking)), "OVERLOADED");
 }
 
+// Either the next leader's fast clock shows the loss, or the store's date for a commit does.
+void ExpectRefusalAfterAnUndatedStep(bool still_fast) {
+  TestCluster cluster({.nodes = 3});
+  cluster.RunFor(10s);
+  for (TestNode& node : cluster.nodes()) node.process().StepWallClock(20s);
+  Timestamp seen;
+  for (; seen < World::kGenesis + 30s; cluster.RunFor(10ms)) {
+    seen = still_fast ? cluster.leader().view()->applied_ts() : cluster.Put("k", "old");
+  }
+  Commit booking = Write(OpKind::kPut, "k", "booked");
+  booking.not_after = seen + 10s;
+  for (TestNode& node : cluster.nodes()) node.Kill();
+  cluster.RunFor(11s + kDeadlineSlack);
+  TestNode& node = cluster.nodes().front();
+  if (still_fast) node.options().clock.wall_offset = 20s;
+  node.Restart();
+  cluster.Put("k", "newer");
+  EXPECT_THAT(Outcome(node.Submit(booking)), testing::AnyOf("LATE", "OVERLOADED"));
+  EXPECT_EQ(node.Get("k"), "newer");
+}
+
+TEST(NextLeader, CountsTheTimeLostSinceAStepThatWasNeverDated) {
+  ExpectRefusalAfterAnUndatedStep(/*still_fast=*/true);
+  ExpectRefusalAfterAnUndatedStep(/*still_fast=*/false);
+}
+
 INSTANTIATE_TEST_SUITE_P(ProofBy, LateLanding,
                          testing::Values(Kind{"Store"}, Kind{.name = "Deputies", .deputies = 2},
                                          Kind{.name = "TrustedClock", .trust_clock = true},
