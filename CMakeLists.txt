@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(varve VERSION 0.3.0 LANGUAGES CXX)
+project(varve VERSION 0.4.0 LANGUAGES CXX)
 
 option(VARVE_TESTING "Build the tests, with pause points, marked branches and planted bugs" OFF)
 option(VARVE_PEERS "Build the load generator that bench/compare uses" OFF)

@@ -20,6 +20,15 @@ def run(*command):
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def test_a_package_manager_takes_this_build_for_newer_than_every_release():
+    version = varve("--version").stdout.split()[1]
+    assert f'version = "{version}"' in (ROOT / "clients/python/pyproject.toml").read_text()
+    _, *released = re.findall(r"^## (\S+)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)
+    assert released
+    for release in released:
+        run("dpkg", "--compare-versions", version, "gt", release)
+
+
 def test_an_installed_program_runs_a_cluster(tmp_path, free_port):
     prefix = tmp_path / "prefix"
     run("cmake", "--install", BINARY.parent, "--prefix", prefix)
