@@ -23,7 +23,8 @@ def run(*command):
 def test_a_package_manager_takes_this_build_for_newer_than_every_release():
     version = varve("--version").stdout.split()[1]
     assert f'version = "{version}"' in (ROOT / "clients/python/pyproject.toml").read_text()
-    _, *released = re.findall(r"^## (\S+)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)
+    earlier = (ROOT / "CHANGELOG.md").read_text().partition("\n## ")[2]
+    released = re.findall(r"\n## ([\d.]+)\n", earlier)
     assert released
     for release in released:
         run("dpkg", "--compare-versions", version, "gt", release)

@@ -93,3 +93,25 @@ def test_the_clients_tests_pass_with_the_newest_redis_py(tmp_path):
     options = ["-p", "no:cacheprovider", f"--basetemp={tmp_path}/tests"]
     options += ["-k", "not a_tool_follows_only"]  # That takes minutes, and uses no Python client.
     run(python, "-m", "pytest", *options, *files)
+
+
+def test_a_copy_inside_another_package_knows_its_own_errors(lone, tmp_path):
+    shutil.copytree(ROOT / "clients/python/src/varve", tmp_path / "vendor/varve")
+    lone.call("PUT", "k", "v")
+    program = f"from vendor import varve; varve.connect({lone.address!r}).insert('k', 'w')"
+    said = run("/usr/bin/python3", "-c", program, code=1, cwd=tmp_path)
+    assert "ConflictError: " in said.splitlines()[-1]
+    assert "UnknownOutcomeError" not in said
+
+
+def test_a_link_local_address_keeps_its_interface():
+    program = """
+import socket
+from varve._sockets import dial
+with socket.create_server(("fe80::1", 7400, 0, 1), family=socket.AF_INET6):
+    print(dial("fe80::1%lo", 7400, 30).getpeername())
+"""
+    script = 'ip link set lo up && ip address add fe80::1/64 dev lo nodad && exec "$@"'
+    alone = ["unshare", "--map-root-user", "--net", "sh", "-c", script, "sh"]
+    said = run(*alone, "/usr/bin/python3", "-c", program, cwd=ROOT / "clients/python/src")
+    assert said == "('fe80::1', 7400, 0, 1)\n"

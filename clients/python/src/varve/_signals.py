@@ -11,13 +11,16 @@ from typing import TypeVar, cast
 
 _Kinds = TypeVar("_Kinds")
 
+# A program may keep its own copy of the package, under another name.
+_CLIENT = f"{__package__}."
+
 
 def own(kinds: _Kinds) -> _Kinds:
     """`except own(kinds)` catches the client's own VarveErrors, and lets a handler's pass.
 
     One of its own has come through no code but the client's.
     """
-    ours = all(_is_in(frame, "varve.", "contextlib") for frame in _frames(sys.exception()))
+    ours = all(_is_in(frame, _CLIENT, "contextlib") for frame in _frames(sys.exception()))
     return kinds if ours else cast("_Kinds", ())
 
 
@@ -27,7 +30,7 @@ def raise_interrupt_behind(error: Exception) -> None:
     while cause:
         frames = _frames(cause)
         # The first frame caught it. If that is the program's, it is from before this call.
-        if not frames or not _is_in(frames[0], "redis.", "varve."):
+        if not frames or not _is_in(frames[0], "redis.", _CLIENT):
             return
         if any(itertools.starmap(_interrupts, itertools.pairwise(frames))):
             raise cause from None
@@ -47,7 +50,7 @@ def _interrupts(outer: FrameType, inner: FrameType) -> bool:
 
     One that has dropped it is known by its code.
     """
-    if _is_in(inner, "redis.", "varve."):
+    if _is_in(inner, "redis.", _CLIENT):
         return False
     return any(
         value is outer or (isinstance(value, tuple) and value and value[-1] is outer)

@@ -24,8 +24,10 @@ if os.name == "posix":
 
 def dial(host: str, port: int, seconds: float) -> socket.socket:
     """Tries each of the host's addresses, but stops at what a signal handler raises."""
+    # `getnameinfo` keeps the interface of a link-local address.
     *others, last = (
-        str(found[4][0]) for found in socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM)
+        socket.getnameinfo(found[4], socket.NI_NUMERICHOST | socket.NI_NUMERICSERV)[0]
+        for found in socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM)
     )
     for address in others:
         try:
