@@ -51,9 +51,9 @@ class ReadChecker {
 
   void CheckAge(Duration age, Timestamp ts) {
     // The latest that the node can have taken the time to be. A state lasts until the next lands.
-    const auto hold = history_.holds.find(ts);
-    const Timestamp clock = (hold == history_.holds.end() ? ts : hold->second) + age;
-    if (hold != history_.holds.end()) CheckHold(ts, hold->second - ts);
+    const Duration held = HeldAfter(ts);
+    const Timestamp clock = ts + held + age;
+    if (held > 0s) CheckHold(ts, held);
     // What the clock gained is no time, and to count it would make the read too young. Between
     // steps it gains by slews alone.
     const auto step = history_.steps.upper_bound(ts);
@@ -80,6 +80,16 @@ class ReadChecker {
     Expect(in_time, "a read by age is at most 5 s older than that");
     Expect(ts >= truth_.LowerBound(fresh - WithDrift(age)),
            "a read by age is at most 5 s older than that, in true time");
+  }
+
+  Duration HeldAfter(Timestamp ts) const {
+    const auto hold = history_.holds.find(ts);
+    Duration held = hold == history_.holds.end() ? 0s : hold->second - ts;
+    if (auto run = history_.late_runs.upper_bound(ts);
+        run != history_.late_runs.begin() && ts < (--run)->second.until) {
+      held = std::max(held, run->second.held);
+    }
+    return held;
   }
 
   // The log says that the batch after `ts` took this long to take effect.

@@ -166,6 +166,8 @@ struct History {
   std::map<Timestamp, WorldTime> steps;
   // By the timestamp before each batch that landed late, what the clock said as it took effect.
   std::map<Timestamp, Timestamp> holds;
+  // The calendar's lines along which every batch landed late, by where they begin.
+  std::map<Timestamp, Calendar::Line> late_runs;
   // When each step was sent to the log, since its leader may die before it is seen.
   std::vector<WorldTime> step_times;
   // What the clock had gained by some of its timestamps: as far as was dated by then, and in all.

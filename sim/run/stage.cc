@@ -152,15 +152,29 @@ Task<> Stage::Watch() {
   }
 }
 
+void Stage::NoteHolds(const View& view) {
+  const auto hold = [this](Timestamp first, Timestamp until) {
+    Timestamp& known = history.holds[first - 1us];
+    known = std::max(known, until);
+  };
+  for (const LateBatches::Entry& entry : view.late.entries()) {
+    if (!entry.IsPrompt()) hold(entry.first, entry.earliest);
+  }
+  const std::vector<Calendar::Line>& lines = view.state->calendar.lines;
+  for (const Calendar::Line& line : lines) {
+    if (line.held == 0s) continue;
+    hold(line.from, line.anchor + line.held);
+    if (line.disputed) continue;
+    Timestamp& until = history.late_runs.emplace(line.anchor, line).first->second.until;
+    until = std::max(until, &line == &lines.back() ? view.dated_ts : line.until);
+  }
+}
+
 void Stage::InspectTimeline(const View& view) {
   history.gains.emplace(view.applied.ts,
                         Lead{-view.state->timeline.spans.back().steady.most, view.applied.gained});
   history.steps.emplace(view.state->timeline.stepped.ts, world().now());
-  for (const auto* lines : {&view.state->calendar.lines, &view.state->calendar.unchecked}) {
-    for (const Calendar::Line& line : *lines) {
-      if (line.held > 0s) history.holds.emplace(line.from - 1us, line.anchor + line.held);
-    }
-  }
+  NoteHolds(view);
   if (view.dated_ts > std::exchange(dated_ts_, std::max(dated_ts_, view.dated_ts))) {
     for (Duration ago = 500ms; ago < 1min; ago = ago * 5 / 4) {
       const Duration when = std::chrono::floor<Duration>(world().now()) - ago;

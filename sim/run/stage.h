@@ -31,6 +31,8 @@ class Stage : public Deployment {
   History history;
   StoreRecorder recorder{*this, plan, history};
   std::deque<Machine> machines;
+  // Records what the View says of batches that took effect late, for CheckReads to verify.
+  void NoteHolds(const View& view);
 
  private:
   void NoteBranch(std::string_view branch);

@@ -51,30 +51,6 @@ bool Admits(const BatchDates& batch, const Line& line) {
 
 bool IsSure(const Line& line) { return !line.disputed && line.doubt == 0s; }
 
-// It is placed to suit later batches too.
-Line LineThrough(const BatchDates& batch) {
-  Line line{.from = batch.first, .anchor = batch.last, .until = batch.last};
-  const Duration under_way = batch.acknowledged_after - batch.sent_by;
-  if (batch.disputed) {
-    line.disputed = true;
-    if (under_way > kLongestUnderWay && !line.IsQuiet()) {
-      line.held = under_way - kLongestUnderWay / 2;
-    } else if (under_way > 0s && batch.last - batch.first > kLongestUnderWay / 2) {
-      // It stayed open behind a late batch, which has left no line if it had no commits.
-      line.held = std::max<Duration>(under_way - kLongestUnderWay / 2, 1us);
-    }
-  } else if (under_way < -kSlack) {
-    line.lead = batch.sent_by - kSlack;
-    line.doubt = line.lead - batch.acknowledged_after;
-  } else if (under_way > kLongestUnderWay - kSlack) {
-    line.lead = batch.acknowledged_after - kLongestUnderWay / 2;
-    line.held = line.lead - batch.sent_by;
-  } else if (std::chrono::abs(batch.sent_by) > kSlack || !Admits(batch, line)) {
-    line.lead = std::min(batch.sent_by + kJitter, batch.acknowledged_after);
-  }
-  return line;
-}
-
 // Gives `next` the gain that would have kept `last` on course, if drift and slews can explain it.
 void Slope(const Line& last, const BatchDates& batch, Line& next) {
   if (!IsSure(last) || !IsSure(next) || last.held + next.held > 0s || next.lead == 0s) return;
@@ -153,7 +129,9 @@ std::optional<Timestamp> Among(Calendar disputed, Choice choice, Timestamp date,
   const Timestamp made = timeline.MadeBy(date);
   for (const Line& line : disputed.lines) {
     if (line.IsQuiet()) continue;
-    if (std::max(line.until, line.anchor + line.held) > made) {
+    // Between two leaders' spans, `made` says nothing of the time that has passed.
+    const bool is_held = line.held > 0s && line.anchor > timeline.MadeBy(date - line.held);
+    if (is_held || std::max(line.until, line.anchor + line.held) > made) {
       choice.newest = line.from - 1us;
       if (!timeline.LacksNothing(choice.newest, date)) return std::nullopt;
       return choice.Nearest(std::max(date, made));
@@ -175,8 +153,31 @@ Timestamp Calendar::Line::DateOf(Timestamp ts) const {
   return ts + lead + Times(ts - anchor, static_cast<double>(gain_ppm) / kMillion);
 }
 
+Line Calendar::Line::Through(const BatchDates& batch) {
+  Line line{.from = batch.first, .anchor = batch.last, .until = batch.last};
+  const Duration under_way = batch.acknowledged_after - batch.sent_by;
+  if (batch.disputed) {
+    line.disputed = true;
+    if (under_way > kLongestUnderWay && !line.IsQuiet()) {
+      line.held = under_way - kLongestUnderWay / 2;
+    } else if (under_way > 0s && batch.last - batch.first > kLongestUnderWay / 2) {
+      // It stayed open behind a late batch, which has left no line if it had no commits.
+      line.held = std::max<Duration>(under_way - kLongestUnderWay / 2, 1us);
+    }
+  } else if (under_way < -kSlack) {
+    line.lead = batch.sent_by - kSlack;
+    line.doubt = line.lead - batch.acknowledged_after;
+  } else if (under_way > kLongestUnderWay - kSlack) {
+    line.lead = batch.acknowledged_after - kLongestUnderWay / 2;
+    line.held = line.lead - batch.sent_by;
+  } else if (std::chrono::abs(batch.sent_by) > kSlack || !Admits(batch, line)) {
+    line.lead = std::min(batch.sent_by + kJitter, batch.acknowledged_after);
+  }
+  return line;
+}
+
 bool Calendar::Add(const BatchDates& batch) {
-  Line next = LineThrough(batch);
+  Line next = Line::Through(batch);
   if (!lines.empty()) {
     Line& last = lines.back();
     if (batch.last <= last.until) return false;
@@ -264,13 +265,12 @@ Result<Timestamp> Calendar::AtDate(Timestamp date, const Timeline& timeline, Tim
   return Undated();
 }
 
-Timestamp Calendar::InEffectAt(Timestamp ts) const {
-  const auto holds = [ts](const Line& line) {
-    return line.held > 0s && line.from <= ts && ts < line.anchor + line.held;
-  };
-  for (const std::vector<Line>* list : {&lines, &unchecked}) {
-    const auto line = std::ranges::find_if(*list, holds);
-    if (line != list->end()) return line->from - 1us;
+Timestamp Calendar::InEffectAt(Timestamp ts, Timestamp dated_ts) const {
+  for (const Line& line : lines) {
+    if (line.held == 0s || ts < line.from) continue;
+    if (ts < line.anchor + line.held) return line.from - 1us;
+    const Timestamp until = &line == &lines.back() ? std::max(line.until, dated_ts) : line.until;
+    if (!line.disputed && ts - line.held < until) return ts - line.held;
   }
   return ts;
 }

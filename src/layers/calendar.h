@@ -20,10 +20,10 @@ struct Stamping {
   Duration lead{};
 };
 
-// A leader's reading of its wall clock as it confirmed a batch long after the close.
+// A leader's word that it confirmed a batch over kLongestUnderWay after the close.
 struct LateConfirmation {
   Timestamp last;  // As in its Stamping.
-  Duration lead{};
+  Duration delay{};
 };
 
 // What is known of one batch. A date is exact if it shows the batch from any moment between the two
@@ -44,6 +44,8 @@ struct Calendar {
   struct Line {
     // Says only that nothing was committed from `ts` until the next line.
     static Line Quiet(Timestamp ts) { return {ts, ts, ts, {}, 0, {}, {}, /*disputed=*/true}; }
+    // It is placed to suit later batches too.
+    static Line Through(const BatchDates& batch);
     bool IsQuiet() const { return disputed && from == until; }
     Timestamp DateOf(Timestamp ts) const;
 
@@ -55,7 +57,8 @@ struct Calendar {
     int64_t gain_ppm = 0;  // Of the lead.
     // Each commit may have been acknowledged this much earlier.
     Duration doubt{};
-    // How late its first batch took effect, if by over kLongestUnderWay.
+    // How late its first batch took effect, if by over kLongestUnderWay. Unless the line is
+    // disputed, all its later ones were as late.
     Duration held{};
     // It says only where commits lie, and the timeline bounds their dates.
     bool disputed = false;
@@ -77,14 +80,15 @@ struct Calendar {
   Result<Timestamp> AtDate(Timestamp date, const Timeline& timeline, Timestamp horizon,
                            Timestamp dated_ts) const;
 
-  // The newest timestamp whose commits had taken effect when the cluster's clock said `ts`.
-  Timestamp InEffectAt(Timestamp ts) const;
+  // The newest timestamp whose commits had taken effect when the cluster's clock said `ts`. It
+  // knows of no late commit above `dated_ts`.
+  Timestamp InEffectAt(Timestamp ts, Timestamp dated_ts) const;
 
   // Drops what is below the horizon.
   void Forget(Timestamp horizon);
 
   std::vector<Line> lines;  // Oldest first.
-  // In a cut, or after a late batch: the batches after `dated_ts`, by the leader's clock alone.
+  // In a cut: the batches after `dated_ts`, by the leader's clock alone.
   std::vector<Line> unchecked;
 };
 

@@ -4,6 +4,11 @@
 
 namespace varve {
 
+std::optional<Timestamp> View::InEffectAt(Timestamp ts) const {
+  const Timestamp by_calendar = state->calendar.InEffectAt(ts, dated_ts);
+  return by_calendar < ts ? by_calendar : late.InEffectAt(ts, dated_ts);
+}
+
 size_t View::ingest_bytes() const {
   size_t bytes = 0;
   for (const auto& generation : generations) bytes += generation->bytes();

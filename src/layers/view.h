@@ -14,6 +14,7 @@
 #include "layers/freshness.h"
 #include "layers/gaps.h"
 #include "layers/generation.h"
+#include "layers/late_batches.h"
 #include "layers/misses.h"
 #include "layers/panel.h"
 
@@ -35,6 +36,7 @@ struct UndatedBatch {
   // Its leader's later word may show that it was closed this long before `read_at`.
   Duration age_when_read{};
   std::vector<LateConfirmation> confirmed_late;  // As in the Batch.
+  Duration under_way{};  // By LateBatches, once a leader has asked.
 };
 using UndatedBatches = std::deque<UndatedBatch>;
 
@@ -63,6 +65,7 @@ struct View {
   // The batches after that, oldest first. The first may stand for all that a checkpoint holds.
   // Shared by all of a node's Views, and only for the thread that applies the log.
   std::shared_ptr<UndatedBatches> undated = std::make_shared<UndatedBatches>();
+  LateBatches late;
   Freshness freshness;
   std::shared_ptr<const Leadership> leadership;
   // What the last record names. Null if that is nobody.
@@ -88,6 +91,9 @@ struct View {
   Result<Timestamp> AtDate(Timestamp date) const {
     return state->calendar.AtDate(date, state->timeline, horizon(), dated_ts);
   }
+  // The newest timestamp whose commits had taken effect when the cluster's clock said `ts`. Unset
+  // if only a later View can tell.
+  std::optional<Timestamp> InEffectAt(Timestamp ts) const;
   size_t ingest_bytes() const;
   Duration Lag(Instant now) const { return Elapsed(freshness.fresh_at, now); }
   // How long ago a leader last vouched for it. Never less than the lag.

@@ -131,6 +131,12 @@ std::deque<Timeline::Span> Dater::Inherited(const Timeline::Span& last, Each<Lea
   const bool is_original = std::ranges::any_of(inherited_, [&](const UndatedBatch& batch) {
     return batch.landed && *batch.landed < batch.closed.steady() + before[kStore].most + 1s;
   });
+  // The calendar counts time under way in timestamps, so those need bounds too.
+  Timestamp under_way_until;
+  for (const UndatedBatch& batch : inherited_) {
+    if (batch.under_way <= kLongestUnderWay) continue;
+    under_way_until = std::max(under_way_until, batch.closed.ts + batch.under_way);
+  }
 
   std::deque<Timeline::Span> spans;
   Duration missed = kUnknownLead.least;  // By the steady clock, between the batch and this leader.
@@ -153,7 +159,7 @@ std::deque<Timeline::Span> Dater::Inherited(const Timeline::Span& last, Each<Lea
     const Duration gain = std::max(closed.steady() - opened.steady(), {}) / kGainDivisor;
     missed -= gain;
     landed.most += gain;
-    if (!batch.has_commits) continue;
+    if (!batch.has_commits && opened.ts >= under_way_until) continue;
     const Lead steady{-closed.gained, -opened.gained};
     const auto bounds = [&](Lead wide, Lead listed) {
       wide.least -= std::max(closed.steady() - (last.until + last.steady.most), {}) / kGainDivisor;

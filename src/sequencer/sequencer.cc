@@ -350,14 +350,9 @@ void Sequencer::Seal() {
     cut_wanted_ |= reserve_.full();
   }
   MarkCut(*views_.Load());
-  // An age does not wait until a late batch is dated, so it must hear of that one at once.
-  if (!open_.confirmed_late.empty() && late_ts_ <= open_.dated_ts) {
-    late_ts_ = open_.confirmed_late.back().last;
-    state_changed_ = true;
-  }
   if (std::exchange(state_changed_, false)) {
     open_.state = state_;
-    if (open_.cut || late_ts_ > open_.dated_ts)
+    if (open_.cut)
       open_.state->calendar.unchecked = clock_.Unchecked();
   }
 

@@ -140,7 +140,6 @@ class Sequencer {
   bool record_wanted_ = false;
   bool cut_wanted_ = false;
   Timestamp cut_asked_ts_;
-  Timestamp late_ts_;  // The last late batch for which the state was logged.
   size_t cuts_in_flight_ = 0;
   int64_t cuts_since_full_ = 0;
 

@@ -41,6 +41,37 @@ std::optional<Stamping> StampingOf(const UndatedBatch& batch) {
   return Stamping{line.until, line.until, line.DateOf(line.until) - line.until};
 }
 
+// Of the batches that were confirmed late, by their `last` timestamps.
+using Delays = std::map<Timestamp, Duration>;
+
+Delays DelaysOf(const UndatedBatches& batches) {
+  Delays delays;
+  for (const UndatedBatch& batch : batches) {
+    for (const auto& [last, delay] : batch.confirmed_late) delays[last] = delay;
+  }
+  return delays;
+}
+
+// A cut has a line of its own for each batch that was not confirmed yet.
+std::vector<Calendar::Line> Delayed(std::vector<Calendar::Line> lines, const Delays& delays) {
+  for (Calendar::Line& line : lines) {
+    const auto delay = delays.find(line.until);
+    if (delay == delays.end()) continue;
+    line = Calendar::Line::Through(
+        {line.from, line.until, line.lead, line.lead + delay->second, line.disputed});
+  }
+  return lines;
+}
+
+// The least time from a batch's close to its landing. It needs only the store's clock, which had
+// not passed `by_store`, and may have any steady error.
+Duration TimeToLand(const UndatedBatch& batch, std::optional<WallReading> by_store) {
+  if (!batch.landed || !by_store) return {};
+  const Duration since = Elapsed(batch.read_at, by_store->at);
+  const Duration unread = by_store->date - since + Tolerance(since) - *batch.landed;
+  return unread < 0s ? 0s : batch.age_when_read - unread;
+}
+
 // Their leader's clock may have stood still unnoticed, so it gives only lower bounds. A batch was
 // closed before its record landed, before this node read it, and before the next was.
 std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution, WallReading now) {
@@ -56,10 +87,9 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
   std::optional<Later> later;
   // Of this record or any later one, since a repeated create can give a record a later date.
   Timestamp first_seen = Timestamp::Max();
-  std::map<Timestamp, Timestamp> confirmed;
+  const Delays delays = DelaysOf(batches);
   for (size_t i = batches.size(); i-- > 0;) {
     const UndatedBatch& batch = batches[i];
-    for (const auto& [last, lead] : batch.confirmed_late) confirmed[last] = last + lead;
     const std::optional<Stamping> own = StampingOf(batch);
     if (!own) {
       bounds.push_front({.first = batch.closed.ts, .last = batch.closed.ts, .disputed = true});
@@ -77,10 +107,13 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
       first_seen = std::min({first_seen, *batch.landed, now.date - since + batch.age_when_read});
       if (is_original) landed = std::max(date, first_seen);
     }
-    if (const auto after = confirmed.lower_bound(own->last); after != confirmed.begin()) {
-      landed = std::max(landed, std::prev(after)->second);  // Batches take effect in order.
+    if (const auto after = delays.lower_bound(own->last); after != delays.begin()) {
+      // Batches take effect in order. The clock may have been slewed back between the two.
+      const auto [earlier, delay] = *std::prev(after);
+      const Duration between = own->last - earlier;
+      landed = std::max(landed, date + delay - between - between / kSlewDivisor - kClockGrain);
     }
-    if (confirmed.contains(own->last)) landed = confirmed[own->last];
+    if (delays.contains(own->last)) landed = date + delays.at(own->last);
     if (later) {
       const Duration between = std::min(later->date - date, later->steady - batch.closed.steady());
       closed_by = std::min(closed_by, later->closed_by - std::max(between, {}));
@@ -122,10 +155,12 @@ void WallReadings::Confirm(WallReading now) {
     BatchDates& batch = unsettled_[unsettled_.size() - back];
     // Without any leap, which may be the start of an error.
     const auto [closed, closed_at] = unconfirmed_[unconfirmed_.size() - back];
-    batch.acknowledged_after =
-        std::min(Corrected(now).date, closed + Elapsed(closed_at, now.at)) - batch.last;
-    if (back == unconfirmed_.size() && Elapsed(closed_at, now.at) > kLongestUnderWay) {
-      late_.push_back({batch.last, batch.acknowledged_after});
+    const Duration passed = Elapsed(closed_at, now.at);
+    const Duration delay =
+        std::clamp(Corrected(now).date - closed, passed - Tolerance(passed), passed);
+    batch.acknowledged_after = closed + delay - batch.last;
+    if (back == unconfirmed_.size() && passed > kLongestUnderWay) {
+      late_.push_back({batch.last, delay});
     }
   }
   unconfirmed_.pop_front();
@@ -232,18 +267,27 @@ std::deque<BatchDates> WallReadings::InheritedBounds() const {
 
 void WallReadings::SettleInherited(Calendar& calendar) const {
   const std::deque<BatchDates> bounds = InheritedBounds();
+  const Delays delays = DelaysOf(inherited_);
   for (size_t i = 0; i < bounds.size(); ++i) {
     const BatchDates& batch = bounds[i];
+    const std::vector<Calendar::Line> lines = Delayed(inherited_[i].lines, delays);
     if (batch.disputed) {
+      for (Calendar::Line line : lines) {
+        if (line.held == 0s) continue;
+        calendar.Add({.last = line.from - 1us, .disputed = true});
+        line.disputed = true;
+        calendar.Append(line);
+      }
       // A cut, or a batch with no Stamping, does not say where its commits begin.
       const bool is_vague = inherited_[i].has_commits && batch.first == batch.last;
-      calendar.Add(
-          {.first = is_vague ? Timestamp{} : batch.first, .last = batch.last, .disputed = true});
+      const Duration under_way =
+          std::max(inherited_[i].under_way, TimeToLand(inherited_[i], by_store_));
+      calendar.Add({.first = is_vague ? Timestamp{} : batch.first, .last = batch.last,
+                    .acknowledged_after = under_way > kLongestUnderWay ? under_way : 0s, .disputed = true});
       continue;
     }
-    const std::vector<Calendar::Line>& lines = inherited_[i].lines;
     for (Calendar::Line line : lines) {
-      const Duration missed = batch.last + batch.sent_by - lines.back().DateOf(batch.last);
+      const Duration missed = batch.last + batch.sent_by - inherited_[i].lines.back().DateOf(batch.last);
       if (missed > kCutSlack) {
         line.lead += missed;
         line.doubt += missed;
@@ -257,7 +301,14 @@ void WallReadings::SettleInherited(Calendar& calendar) const {
 std::vector<Calendar::Line> WallReadings::Unchecked() const {
   Calendar calendar;
   SettleInherited(calendar);
-  for (const BatchDates& batch : unsettled_) calendar.Add(batch);
+  for (size_t i = 0; i < unsettled_.size(); ++i) {
+    const bool is_confirmed = i + unconfirmed_.size() < unsettled_.size();
+    if (is_confirmed || calendar.lines.size() == Calendar::kMostLines) {
+      calendar.Add(unsettled_[i]);
+    } else {
+      calendar.lines.push_back(Calendar::Line::Through(unsettled_[i]));
+    }
+  }
   return std::move(calendar.lines);
 }
 

@@ -74,13 +74,13 @@ Timestamp StoreDateFor(const Freshness& freshness, Instant moment) {
 
 // An age counts from the read's arrival, or from the newest batch if that is later, so that it
 // never chases the clock.
-Result<Timestamp> AtAge(ReadRequest& request, const View& view, Instant now) {
+Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant now) {
   if (!LeaderHasWritten(view) || LacksOwnDate(request, view)) return NotYet();
   const Instant moment = std::max(request.arrived, view.applied_by);
   ClusterTime time = view.applied;
   time.ts = time.ts + Elapsed(view.applied_by, moment);
-  // The leader's clock may have stood still after a word that is older than that batch.
-  if (const auto told = view.WritersTime(view.applied_ts(), request.arrived)) {
+  // Another node's clock may have stood still after a word that is older than that batch.
+  if (const auto told = view.WritersTime(view.leading ? Timestamp{} : view.applied_ts(), request.arrived)) {
     // Without what it has gained since, which may be a step that the timeline lacks.
     time.ts = std::max(time.ts, told->steady() + time.gained);
   }
@@ -92,15 +92,8 @@ Result<Timestamp> AtAge(ReadRequest& request, const View& view, Instant now) {
   const bool dated_nothing = !state.reigns.empty() && view.dated_ts <= state.reigns.back().after_ts;
   if (dated_nothing && (!ts.ok() || *ts < plain - kClockTolerance)) return NotYet();
   if (ts.ok() && *ts <= view.applied_ts()) {
-    // Much is undated, as just after a stall. The next batch says if any of it took effect late.
-    const bool may_be_late =
-        *ts > view.dated_ts && time.ts > view.dated_ts + kDoubtPatience &&
-        std::ranges::none_of(state.calendar.unchecked,
-                             [](const Calendar::Line& line) { return line.held > 0s; });
-    if (!may_be_late) return state.calendar.InEffectAt(*ts);
-    if (!request.doubt) request.doubt = {*ts, view.EstimateTime(now).ts + kClockGrain};
-    if (view.applied_ts() <= request.doubt->until) return NotYet();
-    return state.calendar.InEffectAt(request.doubt->ts);
+    if (const std::optional<Timestamp> in_effect = view.InEffectAt(*ts)) return *in_effect;
+    return NotYet();
   }
   if (!ts.Is(ErrorCode::kInvalid)) return ts;
   if (view.dated_ts < state.timeline.stepped.ts && !state.timeline.spans.back().HasDates() &&
@@ -119,7 +112,7 @@ bool LacksOwnDate(const ReadRequest& request, const View& view) {
          !PLANTED_BUG("age_dated_by_deputies");
 }
 
-Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now,
+Result<Timestamp> ChooseTimestamp(const ReadRequest& request, const View& view, Instant now,
                                   bool counts_freezes) {
   const Freshness& freshness = view.freshness;
   const Currency currency = Assess(view, request.arrived, now, counts_freezes);

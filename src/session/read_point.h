@@ -30,12 +30,6 @@ struct ReadRequest {
   Instant arrived;
   // A node that has just started is given time to catch up before its lag counts.
   Instant node_started;
-  // An age's timestamp, which stands unless the first batch after `until` says otherwise.
-  struct Doubt {
-    Timestamp ts;
-    Timestamp until;
-  };
-  std::optional<Doubt> doubt;
 };
 
 // Whether the read may need the store's date, which with deputies this node must ask for itself.
@@ -44,7 +38,7 @@ bool LacksOwnDate(const ReadRequest& request, const View& view);
 // The timestamp to read in `view`, judged by that View alone (V1). Fails with kNotYet if a later
 // View may do, and otherwise with the error for the client. Read `now` after taking the View.
 // Unless the clock `counts_freezes`, only evidence from after the request arrived will do (F11).
-Result<Timestamp> ChooseTimestamp(ReadRequest& request, const View& view, Instant now,
+Result<Timestamp> ChooseTimestamp(const ReadRequest& request, const View& view, Instant now,
                                   bool counts_freezes);
 
 }  // namespace varve

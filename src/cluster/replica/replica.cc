@@ -66,6 +66,33 @@ Result<T> StopIfTooOld(const NodeEnvironment& environment, Result<T> read) {
   return read;
 }
 
+// For a batch that is about to be applied to `view`, and whose commits begin at `first`.
+LateBatches::Entry WhenInEffect(const View& view, Timestamp first, ClusterTime closed,
+                                LogPosition end, Instant read_at) {
+  LateBatches::Entry entry{first, closed.ts, end.slot, closed.gained, closed.ts};
+  const Freshness& freshness = view.freshness;
+  if (!freshness.clock || freshness.clock_epoch != end.epoch) return entry;
+  const Timestamp told = freshness.clock->steady() + closed.gained;
+  if (view.leading) {
+    entry.earliest = entry.latest = told + Elapsed(freshness.clock_at, Now());
+    return entry;
+  }
+  // Never past the leader's last word, since its clock may have stood still after that.
+  const Instant lacked_at = std::max(freshness.complete_at, freshness.vouched_at);
+  const Duration before = std::max(Elapsed(lacked_at, freshness.clock_at), {});
+  entry.earliest = std::max(closed.ts, told - before - before / kDriftDivisor);
+  const auto clock_by = [&](Instant moment) {
+    const Duration since = Elapsed(freshness.clock_at, moment) + freshness.clock_slack;
+    return told + since + std::chrono::abs(since) / kDriftDivisor;
+  };
+  // Otherwise this node's clock has stood still since that word.
+  if (clock_by(read_at) + kClockGrain >= closed.ts) {
+    entry.landed_by = clock_by(read_at);
+    entry.latest = clock_by(Now());
+  }
+  return entry;
+}
+
 }  // namespace
 
 Replica::Replica(const NodeEnvironment& environment, const Tuning& tuning, ViewCell& views,
@@ -150,12 +177,15 @@ void Replica::Publish() {
 
 Status Replica::Apply(const Record& record, Instant read_at) {
   INVARIANT_EQ(record.position.slot, applied_slot_ + 1, "no slot is skipped");
+  if (!confirmed_at_close_) confirmed_at_close_ = record.confirmed;
+  const Slot confirmed = *confirmed_at_close_;
   ASSIGN_OR_RETURN(std::optional<Batch> batch, StopIfTooOld(environment_, assembler_.Add(record)));
   if (batch && !CanFollow(*batch, view_.applied_ts())) {
     return MakeError(ErrorCode::kCorrupt, "{} holds a batch that cannot follow timestamp {}",
                      RecordName(record.position), view_.applied_ts());
   }
   applied_slot_ = record.position.slot;
+  if (batch || record.start() != nullptr) confirmed_at_close_.reset();
   view_.leased = record.lease > 0s;
   if (!record.panel || !view_.panel || view_.panel->id != record.panel->id) {
     view_.panel = record.panel ? std::make_shared<const Panel>(*record.panel) : nullptr;
@@ -164,9 +194,11 @@ Status Replica::Apply(const Record& record, Instant read_at) {
   if (const EpochStart* start = record.start()) {
     view_.leadership = std::make_shared<const Leadership>(start->leadership);
     view_.leader_has_written = false;
+    view_.late.EndEpoch();
     Publish();
     handlers_.on_new_epoch();
   } else if (batch) {
+    NoteLateness(*batch, confirmed, record.position, read_at);
     ApplyBatch(*batch);
     view_.applied_by = read_at;
     view_.last_batch = {record.position.epoch, record.position.slot};
@@ -182,6 +214,17 @@ Status Replica::Apply(const Record& record, Instant read_at) {
     Publish();
   }
   return kOk;
+}
+
+void Replica::NoteLateness(const Batch& batch, Slot confirmed, LogPosition end, Instant read_at) {
+  view_.late.HearLeader(batch.closed, confirmed, batch.confirmed_late);
+  const auto commit = std::ranges::find_if(batch.verdicts, [this](const Verdict& verdict) {
+    return verdict.receipt.ts > view_.applied_ts();
+  });
+  if (commit != batch.verdicts.end()) {
+    view_.late.Add(WhenInEffect(view_, commit->receipt.ts, batch.closed, end, read_at));
+  }
+  view_.late.Forget(batch.dated_ts);
 }
 
 void Replica::ApplyBatch(Batch& batch) {
@@ -338,6 +381,8 @@ void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
   const Cut& cut = checkpoint->manifest().cut;
   applied_slot_ = cut.slot;
   assembler_ = {};
+  confirmed_at_close_.reset();
+  view_.late = LateBatches(cut.time.ts);
   tailer_.Restart(root, cut.leadership.epoch);
   handlers_.on_stamp(cut.time);
   view_.applied = cut.time;

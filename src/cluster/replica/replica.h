@@ -82,6 +82,7 @@ class Replica {
   };
 
   Status Apply(const Record& record, Instant read_at);
+  void NoteLateness(const Batch& batch, Slot confirmed, LogPosition end, Instant read_at);
   void ApplyBatch(Batch& batch);
   void StartGeneration(std::shared_ptr<const Cut> cut);
 
@@ -105,6 +106,8 @@ class Replica {
   Generation* open_generation_ = nullptr;
   Slot applied_slot_;
   BatchAssembler assembler_;
+  // What the first record of the batch that is being assembled said was confirmed.
+  std::optional<Slot> confirmed_at_close_;
   Proofs proofs_;
   Tailer tailer_;
   GapFinder gap_finder_;

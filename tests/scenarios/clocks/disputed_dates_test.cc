@@ -113,14 +113,22 @@ TEST_F(DisputedDates, LeaveOutAWriteThatWaitedBehindAStalledHeartbeat) {
   EXPECT_EQ(node.Get("k", When::Ago(TrueDate() - date)), "old");
 }
 
-TEST_F(DisputedDates, OpenBugShowALateWriteIfItsLeaderEndsSoonAfter) {
+TEST_F(DisputedDates, LeaveOutALateWriteIfItsLeaderEndsSoonAfter) {
   TestNode& leader = AddNodes(3, {.wall_offset = 400ms});
   cluster_.Set("checkpoint-interval", 1h);
   const Timestamp date = LandLate(6s, [] {}, Fate::kHold, 100ms);
   leader.Restart();
   cluster_.RunFor(30s);
-  const std::string found = leader.Get("k", When::Date(date));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "new");
+  EXPECT_THAT(leader.Get("k", When::Date(date)), AnyOf("old", "ERR"));
+}
+
+TEST_F(DisputedDates, OpenBugAreAllRefusedOnABusyClusterIfTheStoresClockIsALittleOff) {
+  cluster_.store().StepWallClock(50ms);
+  AddNodes(3);
+  WriteFor(5s);
+  const std::set<std::string> answers = Answers();
+  EXPECT_THAT(answers, ExactOrRefused());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(answers, Each("exact")), "ERR");
 }
 
 TEST_F(DisputedDates, OpenBugAreWrongIfOnlyOneFollowersClockIsRight) {

@@ -129,7 +129,7 @@ TEST_F(ExactDates, LeaveALateWriteOutOfAnAgeThatWaitedThroughTheStall) {
   }
 }
 
-TEST_F(ExactDates, OpenBugShowALateWriteInAnAgeAfterAShortStallOrASecondOne) {
+TEST_F(ExactDates, LeaveALateWriteOutOfAnAgeAfterAShortStallOrASecondOne) {
   TestNode& node = AddNodes(1);
   cluster_.Set("checkpoint-interval", 1h);
   for (const auto& [first, second] : {std::pair{700ms, 4000ms}, {20ms, 1100ms}}) {
@@ -141,7 +141,7 @@ TEST_F(ExactDates, OpenBugShowALateWriteInAnAgeAfterAShortStallOrASecondOne) {
         found.insert(node.Get("k", When::Ago(TrueDate() - date)));
       }
     }
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, Each("old")), "new");
+    EXPECT_THAT(found, Each("old"));
   }
 }
 

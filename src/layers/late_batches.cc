@@ -1,0 +1,56 @@
+#include "layers/late_batches.h"
+
+#include <algorithm>
+
+namespace varve {
+
+void LateBatches::HearLeader(ClusterTime now, Slot confirmed,
+                             const std::vector<LateConfirmation>& late) {
+  for (Entry& entry : entries_) {
+    if (entry.slot <= confirmed_) continue;
+    const auto word = std::ranges::lower_bound(late, entry.first, {}, &LateConfirmation::last);
+    if (entry.slot > confirmed) {
+      entry.earliest = std::max(entry.earliest, now.steady() + entry.gained);
+      entry.latest = std::max(entry.latest, entry.earliest);
+    } else if (word != late.end() && word->last <= entry.last) {
+      entry.latest = std::min(std::max(entry.earliest, word->last + word->delay), now.ts);
+      entry.earliest = entry.latest;
+    } else {
+      entry.latest = std::min(now.ts, entry.last + kLongestUnderWay);
+      entry.earliest = std::min(entry.earliest, entry.latest);
+    }
+  }
+  confirmed_ = std::max(confirmed_, confirmed);
+}
+
+void LateBatches::EndEpoch() {
+  for (Entry& entry : entries_) {
+    if (entry.slot <= confirmed_) continue;
+    entry.latest = std::max(entry.earliest, std::min(entry.latest, entry.landed_by));
+    confirmed_ = entry.slot;
+  }
+}
+
+void LateBatches::Forget(Timestamp dated_ts) {
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return entry.last <= dated_ts || (entry.slot <= confirmed_ && entry.IsPrompt());
+  });
+}
+
+std::optional<Timestamp> LateBatches::InEffectAt(Timestamp ts, Timestamp dated_ts) const {
+  if (dated_ts < std::min(ts, cut_ts_)) return std::nullopt;
+  for (const Entry& entry : entries_) {
+    if (ts < entry.first) break;
+    if (entry.IsPrompt()) continue;
+    if (ts <= entry.earliest) return entry.first - 1us;
+    if (ts + kLongestUnderWay < entry.latest) return std::nullopt;
+  }
+  return ts;
+}
+
+Duration LateBatches::UnderWay(Slot slot) const {
+  const auto entry = std::ranges::find(entries_, slot, &Entry::slot);
+  return entry == entries_.end() ? 0s : std::max(entry->earliest - entry->last, {});
+}
+
+}  // namespace varve

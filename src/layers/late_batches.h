@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "layers/calendar.h"
+
+namespace varve {
+
+// What one node knows of when the commits after `dated_ts` took effect. The calendar will say so in
+// a second or more, for which an age does not wait (F9). All times are on the cluster's clock.
+class LateBatches {
+ public:
+  struct Entry {
+    // The batch has commits in [first, last), and ends in `slot`.
+    Timestamp first;
+    Timestamp last;
+    Slot slot;
+    Duration gained{};  // By the clock until then. What it gains later is no time under way.
+    // It took effect between these two.
+    Timestamp earliest;
+    Timestamp latest = Timestamp::Max();
+    Timestamp landed_by = Timestamp::Max();
+
+    bool IsPrompt() const { return latest <= first + kLongestUnderWay; }
+  };
+
+  LateBatches() = default;
+  // Nothing is known of the batches in a checkpoint that was cut at `cut_ts`.
+  explicit LateBatches(Timestamp cut_ts) : cut_ts_(cut_ts) {}
+
+  void Add(const Entry& entry) { entries_.push_back(entry); }
+  // When its clock said `now`, the leader had confirmed just the slots up to `confirmed`. Since its
+  // last word, only those in `late` had taken over kLongestUnderWay.
+  void HearLeader(ClusterTime now, Slot confirmed, const std::vector<LateConfirmation>& late);
+  // No more word will come, so a batch counts from its landing, as it will in the calendar.
+  void EndEpoch();
+  // Drops what the calendar covers.
+  void Forget(Timestamp dated_ts);
+
+  // As Calendar::InEffectAt. Unset while that is in doubt, which a later batch will end.
+  std::optional<Timestamp> InEffectAt(Timestamp ts, Timestamp dated_ts) const;
+  // For how long after its close the batch that ends in `slot` had certainly not taken effect.
+  Duration UnderWay(Slot slot) const;
+  const std::vector<Entry>& entries() const { return entries_; }
+
+ private:
+  Timestamp cut_ts_;
+  Slot confirmed_;
+  std::vector<Entry> entries_;  // Oldest first. One that is known to have been prompt is dropped.
+};
+
+}  // namespace varve
