@@ -45,8 +45,8 @@ bool Admits(const BatchDates& batch, const Line& line) {
   const Duration lead = line.DateOf(batch.last) - batch.last;
   Duration lowest = line.gain_ppm == 0 ? batch.sent_by : LowestOnASlope(batch);
   if (lead == 0s || batch.first == batch.last) lowest = batch.sent_by - kSlack;
-  return lead >= std::max(lowest, batch.acknowledged_after - kLongestUnderWay) &&
-         lead <= batch.acknowledged_after;
+  return lead >= lowest && lead <= batch.acknowledged_after &&
+         line.DateOf(batch.first) >= batch.last + batch.acknowledged_after - kLongestUnderWay;
 }
 
 bool IsSure(const Line& line) { return !line.disputed && line.doubt == 0s; }
@@ -128,6 +128,7 @@ std::optional<Timestamp> Among(Calendar disputed, Choice choice, Timestamp date,
   if (is_open) disputed.Extend(dated_ts);
   const Timestamp made = timeline.MadeBy(date);
   for (const Line& line : disputed.lines) {
+    if (is_open && line.from > dated_ts) break;  // A step of the clock may lie between.
     if (line.IsQuiet()) continue;
     // Between two leaders' spans, `made` says nothing of the time that has passed.
     const bool is_held = line.held > 0s && line.anchor > timeline.MadeBy(date - line.held);
@@ -156,20 +157,24 @@ Timestamp Calendar::Line::DateOf(Timestamp ts) const {
 Line Calendar::Line::Through(const BatchDates& batch) {
   Line line{.from = batch.first, .anchor = batch.last, .until = batch.last};
   const Duration under_way = batch.acknowledged_after - batch.sent_by;
+  // A later batch on this line is shown from its first commit, which is this long before its close.
+  const Duration open = batch.last - batch.first;
+  const bool is_late = open + under_way > kLongestUnderWay - kSlack;
+  const Duration margin = std::max(kLongestUnderWay - open, kLongestUnderWay / 10) / 2;
   if (batch.disputed) {
     line.disputed = true;
     if (under_way > kLongestUnderWay && !line.IsQuiet()) {
       line.held = under_way - kLongestUnderWay / 2;
-    } else if (under_way > 0s && batch.last - batch.first > kLongestUnderWay / 2) {
+    } else if (under_way > 0s && open > kLongestUnderWay / 2) {
       // It stayed open behind a late batch, which has left no line if it had no commits.
       line.held = std::max<Duration>(under_way - kLongestUnderWay / 2, 1us);
     }
   } else if (under_way < -kSlack) {
     line.lead = batch.sent_by - kSlack;
     line.doubt = line.lead - batch.acknowledged_after;
-  } else if (under_way > kLongestUnderWay - kSlack) {
-    line.lead = batch.acknowledged_after - kLongestUnderWay / 2;
-    line.held = line.lead - batch.sent_by;
+  } else if (is_late) {
+    line.lead = std::max(batch.acknowledged_after - margin, std::min(batch.sent_by + kJitter, batch.acknowledged_after));
+    line.held = std::max<Duration>(line.lead - batch.sent_by, 1us);
   } else if (std::chrono::abs(batch.sent_by) > kSlack || !Admits(batch, line)) {
     line.lead = std::min(batch.sent_by + kJitter, batch.acknowledged_after);
   }

@@ -7,7 +7,12 @@ namespace varve {
 void LateBatches::HearLeader(ClusterTime now, Slot confirmed,
                              const std::vector<LateConfirmation>& late) {
   for (Entry& entry : entries_) {
-    if (entry.slot <= confirmed_) continue;
+    if (entry.slot <= confirmed_) {
+      // A deposed leader may have vouched for a View that lacked it.
+      entry.latest = std::min(entry.latest, now.ts);
+      entry.earliest = std::min(entry.earliest, now.ts);
+      continue;
+    }
     const auto word = std::ranges::lower_bound(late, entry.first, {}, &LateConfirmation::last);
     if (entry.slot > confirmed) {
       entry.earliest = std::max(entry.earliest, now.steady() + entry.gained);
@@ -48,9 +53,9 @@ std::optional<Timestamp> LateBatches::InEffectAt(Timestamp ts, Timestamp dated_t
   return ts;
 }
 
-Duration LateBatches::UnderWay(Slot slot) const {
+const LateBatches::Entry* LateBatches::Find(Slot slot) const {
   const auto entry = std::ranges::find(entries_, slot, &Entry::slot);
-  return entry == entries_.end() ? 0s : std::max(entry->earliest - entry->last, {});
+  return entry == entries_.end() ? nullptr : &*entry;
 }
 
 }  // namespace varve

@@ -21,6 +21,7 @@ class LateBatches {
     Timestamp earliest;
     Timestamp latest = Timestamp::Max();
     Timestamp landed_by = Timestamp::Max();
+    Instant lacked_at = kLongAgo;  // This node was then current without it.
 
     bool IsPrompt() const { return latest <= first + kLongestUnderWay; }
   };
@@ -40,8 +41,8 @@ class LateBatches {
 
   // As Calendar::InEffectAt. Unset while that is in doubt, which a later batch will end.
   std::optional<Timestamp> InEffectAt(Timestamp ts, Timestamp dated_ts) const;
-  // For how long after its close the batch that ends in `slot` had certainly not taken effect.
-  Duration UnderWay(Slot slot) const;
+  // Null if the batch that ends in `slot` has no entry.
+  const Entry* Find(Slot slot) const;
   const std::vector<Entry>& entries() const { return entries_; }
 
  private:

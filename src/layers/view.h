@@ -36,7 +36,9 @@ struct UndatedBatch {
   // Its leader's later word may show that it was closed this long before `read_at`.
   Duration age_when_read{};
   std::vector<LateConfirmation> confirmed_late;  // As in the Batch.
-  Duration under_way{};  // By LateBatches, once a leader has asked.
+  // It had not taken effect this long after its close, nor then. Set once a leader has asked.
+  Duration under_way{};
+  Instant lacked_at = kLongAgo;
 };
 using UndatedBatches = std::deque<UndatedBatch>;
 

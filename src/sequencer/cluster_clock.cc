@@ -81,7 +81,10 @@ ClusterClock::ClusterClock(Store& store, const View& view)
   UndatedBatches batches = *view.undated;
   for (UndatedBatch& batch : batches) {
     batch.has_commits &= batch.closed.ts > view.dated_ts;
-    batch.under_way = view.late.UnderWay(batch.slot);
+    if (const LateBatches::Entry* late = view.late.Find(batch.slot)) {
+      batch.under_way = late->earliest - late->last;
+      batch.lacked_at = late->lacked_at;
+    }
     if (const std::optional<ClusterTime> told = view.WritersTime(batch.closed.ts, followed_at_)) {
       const Duration age = told->steady() - batch.closed.steady();
       batch.age_when_read = std::max(age - Elapsed(batch.read_at, followed_at_), {});

@@ -113,6 +113,12 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
       const Duration between = own->last - earlier;
       landed = std::max(landed, date + delay - between - between / kSlewDivisor - kClockGrain);
     }
+    if (batch.under_way > kLongestUnderWay) {
+      // A clock that drifts cannot make both the count from the close and that from now too late.
+      const Timestamp counted = date + batch.under_way;
+      landed = std::max(landed, std::clamp(now.date - Elapsed(batch.lacked_at, now.at),
+                                           counted - Tolerance(batch.under_way), counted));
+    }
     if (delays.contains(own->last)) landed = date + delays.at(own->last);
     if (later) {
       const Duration between = std::min(later->date - date, later->steady - batch.closed.steady());
@@ -237,6 +243,10 @@ bool WallReadings::Settle(Timestamp dated_ts, Calendar& calendar) {
   calendar.Extend(dated_ts_);
   bool changed = !inherited_.empty();
   if (changed) SettleInherited(calendar);
+  // The last line may have been drawn on one slow reading of the store, which could not object.
+  if (std::exchange(is_line_early_, false) && dispute_left_ > 0s) {
+    changed |= !std::exchange(calendar.lines.back().disputed, true);
+  }
   inherited_.clear();
   // The batch that reaches `dated_ts` shows that no later one was acknowledged before its date.
   for (; !unsettled_.empty() && dated_ts_ < dated_ts; unsettled_.pop_front()) {
@@ -246,6 +256,7 @@ bool WallReadings::Settle(Timestamp dated_ts, Calendar& calendar) {
     changed |= calendar.Add(unsettled_.front());
     dated_ts_ = unsettled_.front().last;
   }
+  is_line_early_ = !calendar.lines.empty() && calendar.lines.back().from > dated_ts;
   return changed;
 }
 

@@ -66,6 +66,7 @@ class WallReadings {
   void SettleInherited(Calendar& calendar) const;
 
   Timestamp dated_ts_;
+  bool is_line_early_ = false;  // The calendar's last line began beyond what was dated.
   const WallReading began_;
   WallReading last_;
   Instant leapt_at_ = kLongAgo;

@@ -68,7 +68,7 @@ Result<T> StopIfTooOld(const NodeEnvironment& environment, Result<T> read) {
 
 // For a batch that is about to be applied to `view`, and whose commits begin at `first`.
 LateBatches::Entry WhenInEffect(const View& view, Timestamp first, ClusterTime closed,
-                                LogPosition end, Instant read_at) {
+                                LogPosition end, Instant read_at, Instant lacked_at) {
   LateBatches::Entry entry{first, closed.ts, end.slot, closed.gained, closed.ts};
   const Freshness& freshness = view.freshness;
   if (!freshness.clock || freshness.clock_epoch != end.epoch) return entry;
@@ -78,9 +78,10 @@ LateBatches::Entry WhenInEffect(const View& view, Timestamp first, ClusterTime c
     return entry;
   }
   // Never past the leader's last word, since its clock may have stood still after that.
-  const Instant lacked_at = std::max(freshness.complete_at, freshness.vouched_at);
   const Duration before = std::max(Elapsed(lacked_at, freshness.clock_at), {});
-  entry.earliest = std::max(closed.ts, told - before - before / kDriftDivisor);
+  const bool is_own = freshness.clock_slack == 0s;
+  entry.earliest = std::max(closed.ts, told - before - (is_own ? 0s : before / kDriftDivisor));
+  entry.lacked_at = lacked_at;
   const auto clock_by = [&](Instant moment) {
     const Duration since = Elapsed(freshness.clock_at, moment) + freshness.clock_slack;
     return told + since + std::chrono::abs(since) / kDriftDivisor;
@@ -151,6 +152,7 @@ void Replica::ServeUntil(Instant until) {
 
 void Replica::SetLeading(bool leading) {
   view_.leading = leading;
+  leased_until_ = std::max(leased_until_, std::min(view_.freshness.promise.until, Now()));
   view_.freshness.promise = {};
   view_.freshness.serving_until = kLongAgo;
   Publish();
@@ -222,7 +224,9 @@ void Replica::NoteLateness(const Batch& batch, Slot confirmed, LogPosition end, 
     return verdict.receipt.ts > view_.applied_ts();
   });
   if (commit != batch.verdicts.end()) {
-    view_.late.Add(WhenInEffect(view_, commit->receipt.ts, batch.closed, end, read_at));
+    const Freshness shown = views_.Load()->freshness;  // With the proofs that only readers have.
+    const Instant lacked_at = std::max({shown.complete_at, shown.vouched_at, leased_until_});
+    view_.late.Add(WhenInEffect(view_, commit->receipt.ts, batch.closed, end, read_at, lacked_at));
   }
   view_.late.Forget(batch.dated_ts);
 }

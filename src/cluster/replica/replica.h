@@ -108,6 +108,7 @@ class Replica {
   BatchAssembler assembler_;
   // What the first record of the batch that is being assembled said was confirmed.
   std::optional<Slot> confirmed_at_close_;
+  Instant leased_until_ = kLongAgo;  // When this node last led.
   Proofs proofs_;
   Tailer tailer_;
   GapFinder gap_finder_;

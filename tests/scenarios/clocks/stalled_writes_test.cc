@@ -58,6 +58,59 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values(End::kCrash, End::kHandover, End::kPowerCut),
                      testing::Values(0, 100, 600)));
 
+// The parameter is the number of nodes. A lone leader succeeds itself.
+class NeverConfirmed : public ExactDates, public testing::WithParamInterface<int> {};
+
+TEST_P(NeverConfirmed, AWriteIsNotShownWhileLatestLackedIt) {
+  cluster_.store().conditions().dates = StoreDates::kExact;
+  TestNode& leader = AddNodes(GetParam());
+  cluster_.Set("checkpoint-interval", 1h);
+  cluster_.Set("lease", 5s);
+  cluster_.RunFor(3s);
+  const Epoch epoch = leader.view()->leadership->epoch;
+  SimStore::Trap records(cluster_.store(), Creates("log/", leader), Fate::kHoldReply);
+  auto write = leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
+  cluster_.RunFor(3s);
+  const Timestamp date = TrueDate() - kTooSoon;
+  ASSERT_EQ(leader.Get("k"), "old");
+  while (leader.view()->leadership->epoch == epoch) cluster_.RunFor(10ms);
+  records.Release();
+  for (const Duration wait : {300ms, 10'000ms}) {
+    cluster_.RunFor(wait);
+    for (TestNode& node : cluster_.nodes()) {
+      EXPECT_EQ(node.Get("k", When::Ago(TrueDate() - date)), "old");
+    }
+  }
+  EXPECT_EQ(leader.Get("k", When::Date(date)), "old");
+  EXPECT_EQ(leader.Get("k"), "new");
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, NeverConfirmed, testing::Values(1, 3));
+
+TEST(DatesOnASlowStore, ShowNoWriteTooSoonThatWaitedInAnOpenBatch) {
+  for (const Duration latency : {200ms, 400ms}) {
+    TestCluster cluster({.nodes = 1, .node = {.trust_clock = false}});
+    cluster.Put("k", "0");
+    SetStoreLatency(cluster, latency);
+    cluster.RunFor(20s);
+    TestNode& leader = cluster.leader();
+    std::vector<std::pair<Timestamp, Timestamp>> applied;
+    for (int i = 0; i < 1000; ++i, cluster.RunFor(10ms)) {
+      if (i % 3 == 0) leader.SubmitAsync(Write(OpKind::kPut, "k", std::to_string(i)));
+      applied.emplace_back(cluster.outside().WallTime(), leader.view()->applied_ts());
+    }
+    SetStoreLatency(cluster, 1ms);
+    cluster.RunFor(5s);
+    int too_soon = 0;
+    for (const auto& [date, ts] : applied) {
+      const When earlier = When::Date(date - kLongestUnderWay - kClockGrain);
+      if (std::stoi(leader.Get("k", earlier)) > std::stoi(leader.Get("k", When::At(ts)))) ++too_soon;
+    }
+    EXPECT_EQ(too_soon, 0);
+    EXPECT_LT(leader.view()->state->calendar.lines.size(), 20);
+  }
+}
+
 TEST(AgesOnASlowStore, AreServedAndShowNoWriteTooSoon) {
   TestCluster cluster({.node = {.trust_clock = false}, .like_minio = true});
   cluster.Put("k", "0");
