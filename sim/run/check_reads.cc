@@ -53,7 +53,7 @@ class ReadChecker {
     // The latest that the node can have taken the time to be. A state lasts until the next lands.
     const Duration held = HeldAfter(ts);
     const Timestamp clock = ts + held + age;
-    if (held > 0s) CheckHold(ts, held);
+    if (held > 0s) CheckHold(ts, held - MostGained(ts, ts + held));
     // What the clock gained is no time, and to count it would make the read too young. Between
     // steps it gains by slews alone.
     const auto step = history_.steps.upper_bound(ts);

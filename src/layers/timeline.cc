@@ -34,11 +34,6 @@ Duration Gained(const Span& earlier, const Span& later) {
   return earlier.steady.most - later.steady.least;
 }
 
-// The most that the steady clock can have gained on real time between the ends of the two.
-Duration Drift(const Span& earlier, const Span& later) {
-  return std::max(later.until - earlier.until - Gained(earlier, later), {}) / kDriftDivisor;
-}
-
 Span Joined(const Span& a, const Span& b) {
   return {a.from,
           b.until,
@@ -71,7 +66,8 @@ void Reconcile(Spans& spans, const Span& next) {
     // Drift alone can take bounds that were already wide past the limit.
     if (before == nullptr || before->date.width() > kClockTolerance / 2) continue;
     const Duration gained = Gained(*before, *undated);
-    const Duration least = before->date.least - gained - Drift(*before, *undated);
+    const Duration drift = std::max(undated->until - before->until - gained, {}) / kGainDivisor;
+    const Duration least = before->date.least - gained - drift;
     date.least = std::clamp(std::min(least, next.date.least), date.least, date.most);
   }
 }
@@ -79,8 +75,9 @@ void Reconcile(Spans& spans, const Span& next) {
 // Clocks that have all gone back were all fast, and nothing shows since when.
 void DoubtIfSetBack(Spans& spans, const Span& next) {
   const auto belied = [&](const Span& span) {
-    const Duration gained = Gained(span, next) + Drift(span, next);
-    return next.date.most + gained < span.date.least - kClockTolerance;
+    const Duration gained = Gained(span, next);
+    const Duration drift = std::max(next.until - span.until - gained, {}) / kDriftDivisor;
+    return next.date.most + gained + drift < span.date.least - kClockTolerance;
   };
   if (std::ranges::none_of(spans, belied)) return;
   for (Span& span : spans) span.date.least = std::min(span.date.least, kUnknownLead.least);

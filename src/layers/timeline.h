@@ -14,6 +14,9 @@ namespace varve {
 inline constexpr Duration kClockGrain = 10ms;
 // Two nodes' monotonic clocks may differ in rate by up to one part in this many (F2).
 inline constexpr int kDriftDivisor = 20;
+// The steady clock may gain one part in this many on a wall clock, so a reading from another time
+// bounds a span less tightly.
+inline constexpr int kGainDivisor = 100;
 // The cluster's clock is slewed by at most one part in this many.
 inline constexpr int kSlewDivisor = 200;
 

@@ -14,10 +14,7 @@ namespace {
 constexpr Duration kSettling = 900ms;
 // One must come from a request that began this long after it, since a pause spoils all in flight.
 constexpr Duration kSecondOpinion = 200ms;
-// The steady clock may gain one part in this many on a wall clock, so a later reading bounds a span
-// less tightly.
-constexpr int kGainDivisor = 100;
-// The timeline itself allows for that gain on a lower bound that is this old.
+// The timeline itself allows for the gain of the steady clock on a lower bound that is this old.
 constexpr Duration kUsualAge = 2 * kClockGrain * kGainDivisor;
 
 bool Overlap(Lead a, Lead b) { return a.least <= b.most && b.least <= a.most; }

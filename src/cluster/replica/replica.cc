@@ -73,14 +73,10 @@ LateBatches::Entry WhenInEffect(const View& view, Timestamp first, ClusterTime c
   const Freshness& freshness = view.freshness;
   if (!freshness.clock || freshness.clock_epoch != end.epoch) return entry;
   const Timestamp told = freshness.clock->steady() + closed.gained;
-  if (view.leading) {
-    entry.earliest = entry.latest = told + Elapsed(freshness.clock_at, Now());
-    return entry;
-  }
-  // Never past the leader's last word, since its clock may have stood still after that.
-  const Duration before = std::max(Elapsed(lacked_at, freshness.clock_at), {});
-  const bool is_own = freshness.clock_slack == 0s;
-  entry.earliest = std::max(closed.ts, told - before - (is_own ? 0s : before / kDriftDivisor));
+  // Never past another node's last word, since its clock may have stood still after that.
+  Duration before = Elapsed(lacked_at, freshness.clock_at);
+  if (freshness.clock_slack > 0s) before = std::max(before + before / kDriftDivisor, {});
+  entry.earliest = std::max(closed.ts, told - before);
   entry.lacked_at = lacked_at;
   const auto clock_by = [&](Instant moment) {
     const Duration since = Elapsed(freshness.clock_at, moment) + freshness.clock_slack;
@@ -225,7 +221,7 @@ void Replica::NoteLateness(const Batch& batch, Slot confirmed, LogPosition end, 
   });
   if (commit != batch.verdicts.end()) {
     const Freshness shown = views_.Load()->freshness;  // With the proofs that only readers have.
-    const Instant lacked_at = std::max({shown.complete_at, shown.vouched_at, leased_until_});
+    const Instant lacked_at = std::max({shown.complete_at, shown.vouched_at, leased_until_, std::min(shown.promise.until, Now())});
     view_.late.Add(WhenInEffect(view_, commit->receipt.ts, batch.closed, end, read_at, lacked_at));
   }
   view_.late.Forget(batch.dated_ts);
