@@ -34,6 +34,17 @@ A record lands at 12:00:00.000, and its leader dies 0.1 s later. In one run it h
 without the write. The stores are the same, yet the date 12:00:00.050 must show the write in one run and hide it in the other. So no evidence in the log is enough. Either every date beside a crash is refused,
 or every `LATEST` read waits for all batches that were closed before it. That would add a commit to each such read under load, and end them at the start of any stall, whatever the clock or the deputies say.
 
+A leader that lives could use a lower limit than 0.5 s. `Calendar` was fed an hour of 50 batches a second, confirmed in order, with log-normal commit times (sigma 0.5). It keeps 512 lines for the whole retention, and drew these:
+
+| Limit | Median commit of 5 ms | 30 ms | 60 ms |
+| --- | --- | --- | --- |
+| 500 ms | 1 | 1 | 9 |
+| 250 ms | 1 | 15 | 1,036 |
+| 100 ms | 1 | 5,042 | 37,927 |
+| 20 ms | 25,657 | 146,583 | 165,165 |
+
+So even half the limit would refuse a busy cluster's dates within the hour, on a store that takes 60 ms. The limit stays.
+
 ## Options that lost
 
 | Option | Why not |

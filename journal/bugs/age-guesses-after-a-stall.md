@@ -1,22 +1,26 @@
-# An age showed a late write, once it had tired of waiting
+# An age showed a late write too soon
 
-State: partly fixed
+State: fixed
 
-Cost: in a stall of the log, an age that falls in its last second waits for the next batch, even on a trusted clock. With MinIO 0.7 s away, ages of up to 2 s take twice as long, and up to a quarter get `LAGGING`.
+Cost: an age that falls where a late write may or may not have taken effect waits for the next batch, even on a trusted clock. After a restart of every node, it waits about 1 s for the new leader to date that write.
+The state is no longer logged after each stall.
 
-**Found by** `ExactDates.LeaveALateWriteOutOfAnAgeBeforeItIsDated`, when its schedule moved.
+**Found by** `ExactDates.LeaveALateWriteOutOfAnAgeBeforeItIsDated`, when its schedule moved, and then by a model-made test of the first fix.
 
-**How it showed.** The store held a write for 4 s. An age that reached back to the middle of that time showed it.
+| How it showed | Cause |
+| --- | --- |
+| The store held a write for 4 s. An age that reached back to the middle of that time showed it. | The read waited for word of a late batch for 0.5 s, and then answered anyway. |
+| The same just after a stall of 0.5 to 1.4 s | The first fix waited only if over 2.5 s of the log were undated. |
+| The same after two stalls in a row | The leader logged its state for only the first, which the reader took for word of both. |
+| With MinIO 0.7 s away and no stall, 299 of 1,500 ages showed a write over 0.6 s too soon, even once it was dated. | Batches that are equally late share a line of the calendar, and an age took only its first for late. |
 
-**Cause.** Only a batch that is closed after a confirmation says that it was late. The read waited for that for 0.5 s from its arrival, and then answered anyway. A heartbeat can take as long, and the read may have arrived during the stall.
+**Fix.** Each node keeps bounds on when every undated commit took effect (`LateBatches`). It had not while the node was current without it, nor while later records called it unconfirmed.
+It had by the time that the node applied it. The leader's next batch settles the rest. An age is answered at once outside those bounds, and waits between them. In the calendar, a line's lateness now holds for all of it.
 
-**Fix.** It waits for a batch that was closed after the doubt arose, and gets `LAGGING` if none comes.
+**What failed.**
 
-**Tests.** That one, and `ExactDates.LeaveALateWriteOutOfAnAgeThatWaitedThroughTheStall`.
+- A waiting age kept its first timestamp, so as not to chase the log. It then counted from before earlier replies on its connection (4 seeds in 400). Each batch says exactly what was in effect at its own close, so there is no chase.
+- A leader took its own confirmation for the moment of effect. One that was paused confirmed a batch 0.1 s after its successor had served it (seed 2484).
+- On a leader, an age counted from the close of the newest batch, so just after a stall it was too old by all of that. It now counts from the leader's clock.
 
-**What is left.** A model-made test of this fix tried two stalls within a second or so. The leader logs only the first late confirmation at once, and the reader takes that for word of both.
-So for about a second after the later stall, an age can show its write too soon. To wait until the write is dated would refuse ages on a slow store, where every batch is late. That was not built.
-A single stall of 0.5 to 1.4 s raises no doubt at all, so for a moment after it an age can show a write up to 1 s too soon (5 of 6 runs).
-`ExactDates.OpenBugShowALateWriteInAnAgeAfterAShortStallOrASecondOne` shows both.
-
-On a slow store the doubt arises with no stall, and costs a second commit. The fix stays, since a refusal is better than a wrong answer. Those refusals have no test.
+**Tests.** `ExactDates.LeaveALateWriteOutOfAnAge...`, and `AgesOnASlowStore.AreServedAndShowNoWriteTooSoon`.

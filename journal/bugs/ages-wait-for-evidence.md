@@ -23,6 +23,3 @@ The other suggested cure was for a new leader to log its first readings sooner. 
 ## What is left
 
 After a long freeze of the leader, an age waits about 1 s for the log to show it. On a store that had also turned slow, that outlasted the request in 1 of 10,000 biased seeds. It has no scenario.
-
-From reading only: `Reconcile` in `src/layers/timeline.cc` allows for no drift in the lower bound that it carries forward. A pause, a drift of 1% and a crash might then
-let a date lack slightly more than 1 s. No seed or scenario has shown it.

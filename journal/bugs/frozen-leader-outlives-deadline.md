@@ -19,6 +19,7 @@ The second exempted a cluster's first leader, which in seed 302213 began 13 s be
 **Still open.** If the cluster's clock never makes the loss up, it is forgotten after a minute, so a deadline that was set further ahead passes late. No fix keeps the other promises. Take two runs of a lone node. In one it is frozen with its wall clock for
 an hour, and in the other the store's clock leaps by an hour. It reads the same in both. At any later time a write comes whose deadline is 6 s off. In the first run it may date from before the freeze, and must be
 refused. In the second it may be fresh. So the node must refuse such writes for good after one wrong clock, or let that one clock move the cluster's.
+A memory of a day was tried. A node whose store is 30 s fast then still refused a deadline of 5 s after two minutes, as it would every write of the Python client for that day.
 
 **Tests.** `LateLanding.IsRefusedByALeaderThatWasFrozenPastTheDeadline`, and `test_a_leader_that_was_frozen_with_its_clocks_refuses_a_write_from_before` in `tests/e2e/writes/test_deadlines.py`,
 whose case with a far deadline is expected to fail.

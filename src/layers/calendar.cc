@@ -173,7 +173,8 @@ Line Calendar::Line::Through(const BatchDates& batch) {
     line.lead = batch.sent_by - kSlack;
     line.doubt = line.lead - batch.acknowledged_after;
   } else if (is_late) {
-    line.lead = std::max(batch.acknowledged_after - margin, std::min(batch.sent_by + kJitter, batch.acknowledged_after));
+    line.lead = std::max(batch.acknowledged_after - margin,
+                         std::min(batch.sent_by + kJitter, batch.acknowledged_after));
     line.held = std::max<Duration>(line.lead - batch.sent_by, 1us);
   } else if (std::chrono::abs(batch.sent_by) > kSlack || !Admits(batch, line)) {
     line.lead = std::min(batch.sent_by + kJitter, batch.acknowledged_after);

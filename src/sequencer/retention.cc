@@ -116,7 +116,8 @@ void AdvanceHorizons(ClusterTime now, ClusterState& state) {
   std::erase_if(state.standstills, [&](TimeSpan old) {
     return old.until <= now.steady() - std::max(kept, tokens_kept);
   });
-  Timestamp horizon = state.calendar.InEffectAt(state.timeline.Outlived(kept, now), state.timeline.dated_ts());
+  Timestamp horizon =
+      state.calendar.InEffectAt(state.timeline.Outlived(kept, now), state.timeline.dated_ts());
   for (const Pin& pin : state.pins) {
     if (!PLANTED_BUG("pin_ignored")) horizon = std::min(horizon, pin.ts);
   }

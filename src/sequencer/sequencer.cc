@@ -352,8 +352,7 @@ void Sequencer::Seal() {
   MarkCut(*views_.Load());
   if (std::exchange(state_changed_, false)) {
     open_.state = state_;
-    if (open_.cut)
-      open_.state->calendar.unchecked = clock_.Unchecked();
+    if (open_.cut) open_.state->calendar.unchecked = clock_.Unchecked();
   }
 
   if (open_.state && PLANTED_BUG("seals_unsound_state")) open_.state->timeline.spans.clear();

@@ -293,12 +293,15 @@ void WallReadings::SettleInherited(Calendar& calendar) const {
       const bool is_vague = inherited_[i].has_commits && batch.first == batch.last;
       const Duration under_way =
           std::max(inherited_[i].under_way, TimeToLand(inherited_[i], by_store_));
-      calendar.Add({.first = is_vague ? Timestamp{} : batch.first, .last = batch.last,
-                    .acknowledged_after = under_way > kLongestUnderWay ? under_way : 0s, .disputed = true});
+      calendar.Add({.first = is_vague ? Timestamp{} : batch.first,
+                    .last = batch.last,
+                    .acknowledged_after = under_way > kLongestUnderWay ? under_way : 0s,
+                    .disputed = true});
       continue;
     }
     for (Calendar::Line line : lines) {
-      const Duration missed = batch.last + batch.sent_by - inherited_[i].lines.back().DateOf(batch.last);
+      const Duration missed =
+          batch.last + batch.sent_by - inherited_[i].lines.back().DateOf(batch.last);
       if (missed > kCutSlack) {
         line.lead += missed;
         line.doubt += missed;

@@ -80,7 +80,8 @@ Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant no
   ClusterTime time = view.applied;
   time.ts = time.ts + Elapsed(view.applied_by, moment);
   // Another node's clock may have stood still after a word that is older than that batch.
-  if (const auto told = view.WritersTime(view.leading ? Timestamp{} : view.applied_ts(), request.arrived)) {
+  if (const auto told =
+          view.WritersTime(view.leading ? Timestamp{} : view.applied_ts(), request.arrived)) {
     // Without what it has gained since, which may be a step that the timeline lacks.
     time.ts = std::max(time.ts, told->steady() + time.gained);
   }

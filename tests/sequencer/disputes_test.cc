@@ -9,7 +9,9 @@ namespace {
 constexpr Timestamp kStart{1'800'000'000'000'000};
 
 TEST(Dispute, ReachesALineThatWasDrawnOnOneSlowReadingOfTheStore) {
-  const auto fast = [](Duration time) { return WallReading{kStart + time + 2400ms, Instant(time)}; };
+  const auto fast = [](Duration time) {
+    return WallReading{kStart + time + 2400ms, Instant(time)};
+  };
   WallReadings readings(kStart - 1s, fast(0s));
   Calendar calendar;
   readings.Close(kStart, kStart, fast(0s));

@@ -221,7 +221,8 @@ void Replica::NoteLateness(const Batch& batch, Slot confirmed, LogPosition end, 
   });
   if (commit != batch.verdicts.end()) {
     const Freshness shown = views_.Load()->freshness;  // With the proofs that only readers have.
-    const Instant lacked_at = std::max({shown.complete_at, shown.vouched_at, leased_until_, std::min(shown.promise.until, Now())});
+    const Instant lacked_at = std::max(
+        {shown.complete_at, shown.vouched_at, leased_until_, std::min(shown.promise.until, Now())});
     view_.late.Add(WhenInEffect(view_, commit->receipt.ts, batch.closed, end, read_at, lacked_at));
   }
   view_.late.Forget(batch.dated_ts);

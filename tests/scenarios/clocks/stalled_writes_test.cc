@@ -1,6 +1,9 @@
-// A write that the store held up is shown from when it took effect, and not from its timestamp (F9).
+// A write that the store held up is shown from when it took effect, and not from its timestamp
+// (F9).
 #include <list>
 #include <map>
+
+#include <gtest/gtest-spi.h>
 
 #include "tests/scenarios/clocks/exact_dates.h"
 #include "tests/scenarios/crowd.h"
@@ -52,29 +55,40 @@ class LeaderEndsAfterAStall : public ExactDates,
 TEST_P(LeaderEndsAfterAStall, AndItsWriteIsNotShownTooSoon) { Check(1h); }
 TEST_P(LeaderEndsAfterAStall, AndItsWriteIsNotShownTooSoonFromACheckpoint) { Check(700ms); }
 
-INSTANTIATE_TEST_SUITE_P(
-    Ends, LeaderEndsAfterAStall,
-    testing::Combine(testing::Values(0, 100, -400),
-                     testing::Values(End::kCrash, End::kHandover, End::kPowerCut),
-                     testing::Values(0, 100, 600)));
+INSTANTIATE_TEST_SUITE_P(Ends, LeaderEndsAfterAStall,
+                         testing::Combine(testing::Values(0, 100, -400),
+                                          testing::Values(End::kCrash, End::kHandover,
+                                                          End::kPowerCut),
+                                          testing::Values(0, 100, 600)));
 
 // The parameter is the number of nodes. A lone leader succeeds itself.
-class NeverConfirmed : public ExactDates, public testing::WithParamInterface<int> {};
+class NeverConfirmed : public ExactDates, public testing::WithParamInterface<int> {
+ protected:
+  // Lands "new" unknown to its leader, which lasts until `end` returns. Gives a date that was too
+  // soon to show it.
+  Timestamp LandUnheard(Callback end) {
+    cluster_.Set("checkpoint-interval", 1h);
+    cluster_.Set("lease", 5s);
+    cluster_.RunFor(3s);
+    TestNode& leader = cluster_.leader();
+    SimStore::Trap records(cluster_.store(), Creates("log/", leader), Fate::kHoldReply);
+    auto write = leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
+    cluster_.RunFor(3s);
+    const Timestamp date = TrueDate() - kTooSoon;
+    EXPECT_EQ(leader.Get("k"), "old");
+    end();
+    records.Release();
+    return date;
+  }
+};
 
 TEST_P(NeverConfirmed, AWriteIsNotShownWhileLatestLackedIt) {
   cluster_.store().conditions().dates = StoreDates::kExact;
   TestNode& leader = AddNodes(GetParam());
-  cluster_.Set("checkpoint-interval", 1h);
-  cluster_.Set("lease", 5s);
-  cluster_.RunFor(3s);
   const Epoch epoch = leader.view()->leadership->epoch;
-  SimStore::Trap records(cluster_.store(), Creates("log/", leader), Fate::kHoldReply);
-  auto write = leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
-  cluster_.RunFor(3s);
-  const Timestamp date = TrueDate() - kTooSoon;
-  ASSERT_EQ(leader.Get("k"), "old");
-  while (leader.view()->leadership->epoch == epoch) cluster_.RunFor(10ms);
-  records.Release();
+  const Timestamp date = LandUnheard([&] {
+    while (leader.view()->leadership->epoch == epoch) cluster_.RunFor(10ms);
+  });
   for (const Duration wait : {300ms, 10'000ms}) {
     cluster_.RunFor(wait);
     for (TestNode& node : cluster_.nodes()) {
@@ -83,6 +97,16 @@ TEST_P(NeverConfirmed, AWriteIsNotShownWhileLatestLackedIt) {
   }
   EXPECT_EQ(leader.Get("k", When::Date(date)), "old");
   EXPECT_EQ(leader.Get("k"), "new");
+}
+
+TEST_P(NeverConfirmed, OpenBugAWriteIsShownFromItsLandingIfEveryNodeRestarts) {
+  cluster_.store().conditions().dates = StoreDates::kExact;
+  TestNode& node = AddNodes(GetParam());
+  const Timestamp date = LandUnheard([this] { cluster_.CutPower(); });
+  RestartAll(cluster_);
+  cluster_.RunFor(30s);
+  const std::string found = node.Get("k", When::Date(date));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "new");
 }
 
 INSTANTIATE_TEST_SUITE_P(Nodes, NeverConfirmed, testing::Values(1, 3));
@@ -104,7 +128,8 @@ TEST(DatesOnASlowStore, ShowNoWriteTooSoonThatWaitedInAnOpenBatch) {
     int too_soon = 0;
     for (const auto& [date, ts] : applied) {
       const When earlier = When::Date(date - kLongestUnderWay - kClockGrain);
-      if (std::stoi(leader.Get("k", earlier)) > std::stoi(leader.Get("k", When::At(ts)))) ++too_soon;
+      if (std::stoi(leader.Get("k", earlier)) > std::stoi(leader.Get("k", When::At(ts))))
+        ++too_soon;
     }
     EXPECT_EQ(too_soon, 0);
     EXPECT_LT(leader.view()->state->calendar.lines.size(), 20);
