@@ -3,7 +3,7 @@
 State: fixed
 
 Cost: an age that falls where a late write may or may not have taken effect waits for the next batch, even on a trusted clock. After a restart of every node, it waits about 1 s for the new leader to date that write.
-The state is no longer logged after each stall.
+With MinIO 0.7 s away, an age of 0.1 s takes about 2 s on the leader, as on a follower, where it took 0.7 s. None of about 500 ages got `LAGGING`. The state is no longer logged after each stall.
 
 **Found by** `ExactDates.LeaveALateWriteOutOfAnAgeBeforeItIsDated`, when its schedule moved, and then by a model-made test of the first fix.
 

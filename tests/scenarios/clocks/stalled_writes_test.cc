@@ -111,6 +111,28 @@ TEST_P(NeverConfirmed, OpenBugAWriteIsShownFromItsLandingIfEveryNodeRestarts) {
 
 INSTANTIATE_TEST_SUITE_P(Nodes, NeverConfirmed, testing::Values(1, 3));
 
+TEST(DatesAfterAPause, LeaveOutWhatATrustedLeadersLeaseServedLatestWithout) {
+  TestCluster cluster({.node = {.trust_clock = true}});
+  cluster.store().conditions().dates = StoreDates::kExact;
+  cluster.Set("lease", 3s);
+  cluster.Put("k", "old");
+  cluster.RunFor(3s);
+  TestNode& leader = cluster.leader();
+  SimStore::Trap records(cluster.store(), Creates("log/", leader), Fate::kHoldReply);
+  auto write = leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
+  cluster.RunFor(1300ms);
+  const Timestamp date = cluster.outside().WallTime() - kTooSoon;
+  ASSERT_EQ(leader.Get("k"), "old");
+  leader.Freeze();
+  records.Release();
+  cluster.RunFor(6s);
+  leader.Thaw();
+  cluster.RunFor(2s);
+  ASSERT_FALSE(leader.view()->leading);
+  EXPECT_EQ(leader.Get("k"), "new");
+  EXPECT_EQ(leader.Get("k", When::Date(date)), "old");
+}
+
 TEST(DatesOnASlowStore, ShowNoWriteTooSoonThatWaitedInAnOpenBatch) {
   for (const Duration latency : {200ms, 400ms}) {
     TestCluster cluster({.nodes = 1, .node = {.trust_clock = false}});
