@@ -18,7 +18,7 @@ A trial during which the bucket or the id went missing is repeated, where it use
 **The first fix fell short.** A node with no note in its cache directory still exited if the false answer lasted over 3 s, and at once if the store only looked empty. `HiddenStoreGuard` now lets it do so only after a fresh
 and clean report of the drives, and no sooner than 20 s after a bad one.
 
-**What is left.** With no sign of an absent drive, a false answer of over 3 s is just what a mistyped name gets. The tools ask once.
+**What is left.** With no sign of an absent drive, a false answer of over 3 s is just what a mistyped name gets. The tools [judge it likewise](tools-blame-the-store-as-drives-change.md).
 
 **Tests,** in `tests/e2e/durability/test_failed_drives.py`, where a proxy gives MinIO's answer: `test_a_bucket_that_goes_during_a_start_is_waited_for`, `test_a_new_node_asks_again_before_it_blames_its_bucket`,
 `test_a_new_node_waits_for_a_store_that_absent_drives_may_hide` and `test_a_drive_that_goes_during_the_trial_does_not_condemn_the_store`.

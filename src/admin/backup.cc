@@ -18,6 +18,10 @@
 namespace varve {
 namespace {
 
+// By default MinIO empties its trash 5 minutes after it last finished doing so.
+constexpr Duration kTrashPatience = 7min;
+constexpr Duration kTrashLookInterval = 15s;
+
 Task<Result<Settings>> FetchSettings(client::Client& client) {
   CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call({"CONFIG", "GET", "*"}));
   client::ReplyReader reader(reply.view());
@@ -60,7 +64,12 @@ size_t CountOf(const Backups& backups) {
 // Gives a new store a root before it has any backup, so that the loss of that backup's root cannot
 // look like an attempt that failed.
 Task<Result<Backups>> OpenBackups(Storage storage) {
-  CO_ASSIGN_OR_RETURN(Backups backups, co_await LoadBackups(storage));
+  CO_ASSIGN_OR_RETURN(Backups backups, co_await LoadAndVouch(storage));
+  if (!backups.latest.ok()) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "no backup was made, as it could replace one that is hidden: {}",
+                        backups.latest.error().message);
+  }
   if (backups.root.number == 0) {
     CO_RETURN_IF_ERROR(co_await WriteFirstRoot(*storage.store, storage.cluster, {}, {}, {}, {}));
     CO_ASSIGN_OR_RETURN(backups, co_await LoadBackups(storage));
@@ -146,6 +155,34 @@ Task<Result<Backups>> ResumeOrStartOver(client::Client& client, Timestamp ts, Ba
   co_return co_await Commit(before, std::move(next));
 }
 
+// Drops the backups beyond `keep`, and tries again if that or other compaction has freed anything.
+// MinIO frees the room of what is deleted only when it empties its trash, so this waits for that.
+Task<Result<Backups>> MakeRoomAndAttempt(client::Client& client, Request request, Backups backups,
+                                         Stage stage, CopyTally& tally, Error full) {
+  const size_t keep = request.keep.value_or(SIZE_MAX);
+  const Result<DriveReport> minio = co_await backups.checkpoint->storage().store->ReportDrives();
+  const bool waits = CountOf(backups) > keep && minio.ok() && minio->drives > 0;
+  Result<Backups> after = full;
+  Instant deadline = Now() + kTrashPatience;
+  for (bool waited = false;; waited = true) {
+    const Instant began = Now();
+    CO_ASSIGN_OR_RETURN(const Backups smaller, co_await CompactInSteps(backups, keep));
+    if (CountOf(smaller) < CountOf(backups)) {
+      spdlog::warn("to make room, all but the newest {} of {} backups have been dropped",
+                   CountOf(smaller), CountOf(backups));
+    }
+    const bool freed = smaller.root.number != backups.root.number;
+    backups = smaller;
+    if (freed) deadline = Now() + kTrashPatience;
+    if (freed || waited) after = co_await Attempt(client, request, backups, stage, tally);
+    if (!after.Is(ErrorCode::kFull) || !waits || began >= deadline) co_return after;
+    if (!waited) {
+      spdlog::warn("waiting for room: by default MinIO frees what is deleted every 5 minutes");
+    }
+    co_await Sleep(kTrashLookInterval);
+  }
+}
+
 // Compacts a step at a time, so that the inputs and outputs of all steps need no room at once.
 Task<Result<Backups>> AttemptInLittleRoom(client::Client& client, Request request, Backups before,
                                           Stage stage, CopyTally& tally) {
@@ -157,14 +194,7 @@ Task<Result<Backups>> AttemptInLittleRoom(client::Client& client, Request reques
   }
   Result<Backups> after = co_await Attempt(client, request, before, stage, tally);
   if (after.Is(ErrorCode::kFull)) {
-    CO_ASSIGN_OR_RETURN(const Backups smaller,
-                        co_await CompactInSteps(before, request.keep.value_or(SIZE_MAX)));
-    if (CountOf(smaller) < CountOf(before)) {
-      spdlog::warn("to make room, all but the newest {} of {} backups have been dropped",
-                   CountOf(smaller), CountOf(before));
-    }
-    if (smaller.root.number != before.root.number)
-      after = co_await Attempt(client, request, smaller, stage, tally);
+    after = co_await MakeRoomAndAttempt(client, request, before, stage, tally, after.error());
   }
   if (!after.ok() || CountOf(*after) == 0) co_return after;
   const Result<Backups> compacted = co_await CompactInSteps(*after);

@@ -20,9 +20,34 @@ Task<Result<Backups>> LoadIfNewest(Storage storage, CheckpointRef ref) {
   co_return newest;
 }
 
+// MinIO answers a delete of an object that it hides, and deletes nothing. But once a create has
+// succeeded, what the name held is gone, whether that was deleted or hidden.
+Task<Status> Erase(Store& store, std::string name) {
+  Status erased = kOk;
+  for (int tries = 0; tries < 3; ++tries) {
+    erased = co_await CreateExactly(store, name, Bytes::Copy("erased"), Lane::kClient, 10s);
+    std::ignore = co_await store.Delete({name});
+    if (!erased.Is(ErrorCode::kExists)) break;
+  }
+  co_return erased;
+}
+
+// A root may be hidden as soon as it is written, and this process may stop there.
+Task<Status> MoveVoucher(Store& store, CheckpointRef last, CheckpointRef next) {
+  if (AbsenceIn(store) == Absence::kProved) co_return kOk;
+  // Only once, so that no copy lands after it is erased. It is safe to go without.
+  std::ignore = co_await store.CreateOnce(VoucherName(next), {});
+  const Status erased =
+      co_await DrawOnReserve(store, [&] { return Erase(store, VoucherName(last)); });
+  if (!erased.Is(ErrorCode::kExists)) co_return erased;
+  co_return MakeError(ErrorCode::kUnavailable, "no later backup is safe until {} can be deleted",
+                      VoucherName(last));
+}
+
 // It passes over the numbers that stray roots have taken.
 Task<Status> CreateNextRoot(Storage storage, Root last, CheckpointRef ref) {
   CO_RETURN_IF_ERROR(co_await LoadIfNewest(storage, last.checkpoint));
+  CO_RETURN_IF_ERROR(co_await MoveVoucher(*storage.store, last.checkpoint, ref));
   Roots roots(*storage.store, storage.cluster);
   for (int64_t number = last.number + 1;; ++number) {
     const Status created = co_await DrawOnReserve(
@@ -33,20 +58,8 @@ Task<Status> CreateNextRoot(Storage storage, Root last, CheckpointRef ref) {
   }
 }
 
-// MinIO answers a delete of an object that it hides, and deletes nothing. But once a create has
-// succeeded, what the name held is gone, whether that was deleted or hidden.
-Task<Status> Erase(Store& store, std::string name) {
-  Status erased = kOk;
-  for (int tries = 0; tries < 2; ++tries) {
-    erased = co_await CreateExactly(store, name, Bytes::Copy("erased"), Lane::kClient, 10s);
-    std::ignore = co_await store.Delete({name});
-    if (!erased.Is(ErrorCode::kExists)) break;
-  }
-  co_return erased;
-}
-
-// If the store hides a root, only the lack of the manifests before it shows that they are out of
-// date. A sweep may have missed them.
+// If the store hides a root, the lack of the manifests before it shows every release that they are
+// out of date. A sweep may have missed them.
 Task<Status> Retire(Store& store, std::vector<std::string> manifests) {
   if (AbsenceIn(store) == Absence::kProved) co_return kOk;
   for (const std::string& name : manifests) {

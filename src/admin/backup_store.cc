@@ -10,6 +10,7 @@
 #include "catalog/identity.h"
 #include "store/absence.h"
 #include "store/create.h"
+#include "store/drives.h"
 #include "store/open_store.h"
 
 namespace varve {
@@ -162,6 +163,27 @@ Task<Result<Backups>> LoadBackups(Storage storage) {
     CO_ASSIGN_OR_RETURN(newest, co_await FindNewestRoot(store, storage.cluster));
     if (newest.root.checkpoint == root.checkpoint) co_return newest.doubt.value_or(backups.error());
   }
+}
+
+std::string VoucherName(CheckpointRef manifest) {
+  const std::string name = ManifestName(manifest);
+  // Every release ignores what is under this prefix.
+  return fmt::format("{}newest-{}", kProbePrefix, name.substr(name.find('/') + 1));
+}
+
+Task<Result<Backups>> LoadAndVouch(Storage storage) {
+  Store& store = *storage.store;
+  CO_ASSIGN_OR_RETURN(Backups backups, co_await LoadBackups(storage));
+  if (AbsenceIn(store) == Absence::kProved) co_return backups;
+  const Result<Bytes> voucher =
+      co_await store.Get(VoucherName(backups.root.checkpoint), {.changes = true});
+  if (voucher.ok() && voucher->empty()) co_return backups;
+  DriveWatch drives(store);
+  Status whole = co_await drives.Check();
+  CO_ASSIGN_OR_RETURN(backups, co_await LoadBackups(storage));
+  if (whole.ok()) whole = co_await drives.AwaitFreshReport();
+  backups.latest = whole;
+  co_return backups;
 }
 
 Task<Result<bool>> WasPassedOver(const Backups& backups, int64_t number) {

@@ -28,11 +28,20 @@ struct Backups {
   std::shared_ptr<const Checkpoint> checkpoint;
   // After a commit: why the store may have hidden a rival, whose root could yet replace this one.
   Status unrivalled = kOk;
+  // After LoadAndVouch: why the store may be hiding a later root.
+  Status latest = kOk;
 };
 
 // Fails with kCorrupt, naming the object, if the store has lost either. Older roots do not matter.
 // Nor does a stray: the root of a backup to an earlier store in this place, which landed late.
 Task<Result<Backups>> LoadBackups(Storage storage);
+
+// In a store that can hide objects, each manifest has an empty object as its voucher, which is made
+// before its root and erased before the next. So a voucher shows that no later root is hidden.
+std::string VoucherName(CheckpointRef manifest);
+
+// As LoadBackups, and sets `latest`, by the voucher or else by a clean report of the drives.
+Task<Result<Backups>> LoadAndVouch(Storage storage);
 
 // For a root that is missing or unsound: whether the store never had one of its own by that number.
 Task<Result<bool>> WasPassedOver(const Backups& backups, int64_t number);

@@ -19,6 +19,7 @@
 #include "custody/owned_store.h"
 #include "flow/tuning.h"
 #include "store/date.h"
+#include "store/drives.h"
 #include "store/filler.h"
 #include "store/open_store.h"
 #include "table/blob_format.h"
@@ -34,7 +35,7 @@ constexpr size_t kCrumbsAtOnce = 40;
 struct Source {
   OfflineStorage storage;
   std::shared_ptr<const Checkpoint> checkpoint;
-  std::vector<Timestamp> timestamps;
+  BackupList list;
 };
 
 Task<Result<Source>> OpenSource(Store& store) {
@@ -42,14 +43,24 @@ Task<Result<Source>> OpenSource(Store& store) {
                    "the store to restore from holds no finished backup; make one with `varve "
                    "backup`"};
   const Result<ClusterId> id = co_await LoadBackupId(store);
-  if (!id.ok()) co_return id.Is(ErrorCode::kNotFound) ? none : id.error();
+  if (id.Is(ErrorCode::kNotFound)) {
+    DriveWatch drives(store);
+    co_return UnlessDrivesExplain(none, co_await drives.AwaitFreshReport());
+  }
+  CO_RETURN_IF_ERROR(id);
   Source source{OfflineStorage(store, *id)};
-  CO_ASSIGN_OR_RETURN(const Backups backups, co_await LoadBackups(source.storage.get()));
+  CO_ASSIGN_OR_RETURN(const Backups backups, co_await LoadAndVouch(source.storage.get()));
   source.checkpoint = backups.checkpoint;
   for (const Pin& pin : source.checkpoint->manifest().cut.state.pins) {
-    source.timestamps.push_back(pin.ts);
+    source.list.timestamps.push_back(pin.ts);
   }
-  if (source.timestamps.empty()) co_return none;
+  if (source.list.timestamps.empty()) co_return UnlessDrivesExplain(none, backups.latest);
+  if (!backups.latest.ok()) {
+    source.list.complete = MakeError(
+        ErrorCode::kUnavailable,
+        "the store may have a later backup than the one that `--at {}` restores, since {}",
+        source.list.timestamps.back(), backups.latest.error().message);
+  }
   co_return source;
 }
 
@@ -144,8 +155,12 @@ Task<Result<uint64_t>> CopyRows(std::shared_ptr<const Checkpoint> backups, Times
 }
 
 // The backup that a timestamp or a date names. A date stands for the whole of its second.
-Result<Timestamp> Choose(const std::vector<Timestamp>& kept, const std::string& when) {
-  if (absl::EqualsIgnoreCase(when, "LATEST")) return kept.back();
+Result<Timestamp> Choose(const BackupList& list, const std::string& when) {
+  const std::vector<Timestamp>& kept = list.timestamps;
+  if (absl::EqualsIgnoreCase(when, "LATEST")) {
+    RETURN_IF_ERROR(list.complete);
+    return kept.back();
+  }
   TimeSpan span;
   if (absl::Time date; absl::SimpleAtoi(when, &span.from.value)) {
     span.until = std::min(span.from, kept.back()) + 1us;
@@ -162,8 +177,9 @@ Result<Timestamp> Choose(const std::vector<Timestamp>& kept, const std::string& 
                        [&](Timestamp ts) { return span.Contains(ts); });
   if (found.size() == 1) return found.front();
   if (found.empty()) {
-    return MakeError(ErrorCode::kInvalid, "there is no backup at {}; they are at {}", when,
-                     fmt::join(kept, ", "));
+    const Error none = MakeError(ErrorCode::kInvalid, "there is no backup at {}; they are at {}",
+                                 when, fmt::join(kept, ", "));
+    return UnlessDrivesExplain(none, list.complete);
   }
   return MakeError(ErrorCode::kInvalid, "there are several backups at {}: give one of {}", when,
                    fmt::join(found, ", "));
@@ -187,15 +203,15 @@ Task<Status> CheckRoomToLead(Store& store) {
 
 }  // namespace
 
-Task<Result<std::vector<Timestamp>>> ListBackups(Store& backups) {
+Task<Result<BackupList>> ListBackups(Store& backups) {
   CO_ASSIGN_OR_RETURN(const Source source, co_await OpenSource(backups));
-  co_return source.timestamps;
+  co_return source.list;
 }
 
 Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Store& store,
                                     Identity identity) {
   CO_ASSIGN_OR_RETURN(const Source source, co_await OpenSource(backups));
-  CO_ASSIGN_OR_RETURN(const Timestamp at, Choose(source.timestamps, options.at));
+  CO_ASSIGN_OR_RETURN(const Timestamp at, Choose(source.list, options.at));
   // The trial writes, so it must not run in a store that holds something else.
   CO_RETURN_IF_ERROR(co_await CheckUnclaimed(store));
   CO_RETURN_IF_ERROR(co_await TryOutStore(store));

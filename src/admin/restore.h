@@ -8,6 +8,12 @@
 
 namespace varve {
 
+struct BackupList {
+  std::vector<Timestamp> timestamps;
+  // Why the store may be hiding a later one.
+  Status complete = kOk;
+};
+
 struct RestoreReport {
   Timestamp ts;
   uint64_t rows = 0;
@@ -15,7 +21,7 @@ struct RestoreReport {
 
 // The timestamps of the backups that a store keeps, oldest first. Fails with kInvalid if there are
 // none.
-Task<Result<std::vector<Timestamp>>> ListBackups(Store& backups);
+Task<Result<BackupList>> ListBackups(Store& backups);
 
 struct RestoreOptions {
   // Which backup: LATEST, a timestamp or a date.

@@ -55,7 +55,7 @@ Action DefineBackup(CLI::App& command) {
   return [options]() -> Status {
     EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->to));
-    return BlameSettings(*store, loop.Run(BackUpAndReport(*store, *options)));
+    return BlameSettings(loop, *store, loop.Run(BackUpAndReport(*store, *options)));
   };
 }
 

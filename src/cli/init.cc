@@ -78,7 +78,7 @@ Action DefineInit(CLI::App& command) {
   return [options]() -> Status {
     EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));
-    return BlameSettings(*store, loop.Run(Init(*store, *options)));
+    return BlameSettings(loop, *store, loop.Run(Init(*store, *options)));
   };
 }
 

@@ -24,12 +24,12 @@ struct Options {
 };
 
 Status List(EventLoop& loop, Store& backups) {
-  ASSIGN_OR_RETURN(const std::vector<Timestamp> timestamps, loop.Run(ListBackups(backups)));
-  for (const Timestamp ts : timestamps) {
+  ASSIGN_OR_RETURN(const BackupList list, loop.Run(ListBackups(backups)));
+  for (const Timestamp ts : list.timestamps) {
     fmt::print("{} {}\n", ts,
                absl::FormatTime("%FT%TZ", absl::FromUnixMicros(ts.value), absl::UTCTimeZone()));
   }
-  return kOk;
+  return list.complete;
 }
 
 Status RestoreAndReport(EventLoop& loop, Store& backups, const Options& options) {
@@ -38,7 +38,7 @@ Status RestoreAndReport(EventLoop& loop, Store& backups, const Options& options)
   const Identity identity{.id = {loop.Random()}, .secret = NewSecret(), .no_old_peers = Done{}};
   ASSIGN_OR_RETURN(
       const RestoreReport report,
-      BlameSettings(*store, loop.Run(Restore(backups, options.restore, *store, identity))));
+      BlameSettings(loop, *store, loop.Run(Restore(backups, options.restore, *store, identity))));
   fmt::print("Restored {} rows at timestamp {} as cluster {:016x} in {}.\n",
              client::FormatCount(report.rows), report.ts, identity.id.value, options.store.url);
   return kOk;
@@ -63,8 +63,9 @@ Action DefineRestore(CLI::App& command) {
   return [options]() -> Status {
     EventLoop loop;
     ASSIGN_OR_RETURN(const auto backups, OpenStore(options->from));
-    return BlameSettings(*backups, options->list ? List(loop, *backups)
-                                                 : RestoreAndReport(loop, *backups, *options));
+    return BlameSettings(
+        loop, *backups,
+        options->list ? List(loop, *backups) : RestoreAndReport(loop, *backups, *options));
   };
 }
 

@@ -6,8 +6,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
+#include "catalog/identity.h"
 #include "catalog/roots.h"
+#include "net/event_loop.h"
 #include "store/absence.h"
+#include "store/drives.h"
 #include "store/store.h"
 #include "store/top_names.h"
 
@@ -35,13 +38,33 @@ inline Task<bool> IsHalfMadeOrEmptied(Store& store) {
   co_return objects.ok() && std::ranges::all_of(*objects, is_a_clusters);
 }
 
+// MinIO can say for this long that a bucket is missing, when it has lost drives.
+inline constexpr Duration kFalseMissLength = 3s;
+
+// For a command that was told that its bucket is missing: kInvalid if it is, and otherwise `error`.
+inline Task<Error> BlameBucket(Store& store, Error error) {
+  const Error mistake{ErrorCode::kInvalid, error.message};
+  if (AbsenceIn(store) == Absence::kProved) co_return mistake;
+  for (const Instant deadline = Now() + kFalseMissLength; Now() < deadline;) {
+    co_await Sleep(250ms);
+    std::ignore = co_await store.Get(std::string(kIdentityName), {});
+    if (store.TakeRefusal() == Refusal::kBucket) continue;
+    co_return MakeError(error.code,
+                        "the bucket went missing for a moment, as when MinIO's drives come and go, "
+                        "so try again ({})",
+                        error.message);
+  }
+  co_return UnlessDrivesExplain(mistake, co_await store.CheckWhole());
+}
+
 // Makes it the user's mistake if a command has failed because the store refuses its settings.
 template <typename T>
-Result<T> BlameSettings(Store& store, Result<T> result) {
-  if (result.Is(ErrorCode::kUnavailable) && store.TakeRefusal() != Refusal::kNone) {
-    return Error{ErrorCode::kInvalid, result.error().message};
-  }
-  return result;
+Result<T> BlameSettings(EventLoop& loop, Store& store, Result<T> result) {
+  if (!result.Is(ErrorCode::kUnavailable)) return result;
+  const Refusal refusal = store.TakeRefusal();
+  if (refusal == Refusal::kNone) return result;
+  if (refusal == Refusal::kBucket) return loop.Run(BlameBucket(store, result.error()));
+  return Error{ErrorCode::kInvalid, result.error().message};
 }
 
 // Awaits `attempt()`, and does so again for as long as it fails because the store is down, or

@@ -55,7 +55,7 @@ Action DefineTakeover(CLI::App& command) {
   return [options]() -> Status {
     EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));
-    return BlameSettings(*store, loop.Run(TakeOverAndReport(*store, *options)));
+    return BlameSettings(loop, *store, loop.Run(TakeOverAndReport(*store, *options)));
   };
 }
 

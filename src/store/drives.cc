@@ -107,6 +107,12 @@ Task<Status> DriveWatch::AwaitFreshReport() {
   co_return kOk;
 }
 
+Error UnlessDrivesExplain(Error verdict, const Status& whole) {
+  if (whole.ok()) return verdict;
+  return MakeError(ErrorCode::kUnavailable, "{}. Or else {}", whole.error().message,
+                   verdict.message);
+}
+
 Task<> HealAll(Store& store) {
   if (!co_await CanHeal(store)) co_return;
   WarnIfFailed(co_await AskForEach(store, SIZE_MAX, kNewestInALonePass));

@@ -26,6 +26,9 @@ class DriveWatch {
   std::optional<DriveReport> last_;
 };
 
+// `verdict`, or kUnavailable if `whole`, which a DriveWatch gave, says that drives may explain it.
+Error UnlessDrivesExplain(Error verdict, const Status& whole);
+
 // An object that MinIO wrote while drives were away may have no redundancy, and it gets that back
 // only when it is asked for, once all have returned. This asks for each, newest first.
 Task<> HealAll(Store& store);

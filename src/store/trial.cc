@@ -3,6 +3,7 @@
 #include "base/async.h"
 #include "store/absence.h"
 #include "store/create.h"
+#include "store/drives.h"
 #include "store/open_store.h"
 
 namespace varve {
@@ -176,6 +177,9 @@ Task<Status> TryOutStore(Store& store, TrialOptions trial) {
   Status verdict = co_await TryOnce(store, trial);
   if (verdict.Is(ErrorCode::kInvalid) && FaultsMayPass(store, trial)) {
     verdict = co_await Retry(store, trial, verdict.error());
+  } else if (verdict.Is(ErrorCode::kInvalid)) {
+    DriveWatch drives(store);
+    co_return UnlessDrivesExplain(verdict.error(), co_await drives.AwaitFreshReport());
   }
   if (!verdict.Is(ErrorCode::kInvalid)) CO_RETURN_IF_ERROR(co_await store.CheckServer());
   co_return verdict;

@@ -83,8 +83,13 @@ def test_a_backup_that_a_hidden_rival_replaces_does_not_report_success(serve, pr
     command = ("backup", "--node", node.address, "--to", BACKUPS)
     varve(*command)
 
-    def hide_manifests(_, path):
-        if path.endswith("/storageinfo"):
+    uploads = []
+
+    def hide_manifests(method, path):
+        # Only once it is under way, or the slow one's commit would keep it from starting.
+        if method == "PUT" and "/tables/" in path:
+            uploads.append(path)
+        if uploads and path.endswith("/storageinfo"):
             return 200, b'{"Disks": [{"state": "ok"}, {"state": "ok"}, {"state": "offline"}]}'
         return (200, b"<ListBucketResult/>") if "manifests%2F" in path else None
 

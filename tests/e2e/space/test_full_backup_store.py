@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 import threading
 
 import pytest
@@ -15,7 +16,8 @@ from backup.test_backup_races import (  # noqa: F401
     serve,
 )
 from backups import back_up, timestamps
-from harness import varve
+from harness import PATIENCE, varve
+from rig.nodes import BINARY
 from s3_proxy import failure
 from space.test_full_store import small_disk  # noqa: F401
 
@@ -133,6 +135,36 @@ def test_a_lower_keep_makes_room(serve, small_disk, tmp_path, rows, size):  # no
     for ts, digest in zip(timestamps(backups), digests, strict=True):
         varve("restore", "--from", backups, "--at", ts, "--store", tmp_path / str(ts))
         assert serve(tmp_path / str(ts)).digest() == digest
+
+
+@pytest.mark.parametrize("a_step_fits", [True, False])
+def test_a_lower_keep_waits_for_minio_to_empty_its_trash(
+    changed, serve, proxy, tmp_path, a_step_fits  # noqa: F811
+):  # fmt: skip
+    back_up_directly(proxy, changed)
+    write(changed, range(0, 400, 4))
+    tickets, emptied = {}, threading.Event()
+
+    def intercept(method, path):
+        if path.endswith("/storageinfo"):
+            return 200, b'{"Disks": [{"state": "ok"}]}'
+        if method != "PUT" or "/tables/" not in path or emptied.is_set():
+            return None
+        # The changes are tried twice, and then comes a step.
+        is_first_step = tickets.setdefault(path.rpartition("-")[0], len(tickets)) == 2
+        return None if a_step_fits and is_first_step else FULL
+
+    proxy.intercept = intercept
+    command = [BINARY, "backup", "--node", changed.address, "--to", BACKUPS, "--keep=1"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as backup:
+        said = ""
+        for line in backup.stderr:
+            said += "" if emptied.is_set() else line
+            if "waiting for room" in line:
+                emptied.set()
+        assert backup.wait(PATIENCE) == 0, said
+    assert ("have been dropped" in said) == a_step_fits, said
+    expect_restores(serve, changed, tmp_path / "restored")
 
 
 def test_a_lower_keep_drops_nothing_if_no_step_fits(serve, small_disk):  # noqa: F811
