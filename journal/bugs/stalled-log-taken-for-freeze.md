@@ -27,6 +27,10 @@ by a node that has yet to pass `/readyz`, for a write that is applied twice.
 `StalledLog.IsNoFreezeTo...` and `Refusals.SpareTheWritesOfANodeThatIsSlowToFindItsLeader` show the cure.
 `StalledLog.OpenBugIsTakenForAFreezeByAnyOtherNode` and `StalledLog.HidesNoFreeze` are the two runs.
 
+It shows on real processes too. A node started 8 s into its leader's pause, and was sent a `SET`. When the leader woke, that got `LAGGING`, and with `--trust-clock` `OK`.
+Seed 15027039 with `--deputies`, at 1a0c5b05, fits it. A node restarted at 15.0 s, on a log that a full store and a frozen leader had held up since about 9.3 s. The next leader's
+records kept failing, and the alarm came at 18.7 s, just after another took over. The checker excuses it only if setbacks follow the start without a gap. Where it saw a gap was not traced, and it was left as it is.
+
 Drift can raise the same alarm on any node. In seed 908008418 two clocks were 2% apart, and a node had no word from a leader for 350 s, so the
 next stamp was 7 s ahead and one write was refused. Allowing for drift would hide a real freeze of that length. The simulator does not excuse this.
 The seed now takes another course, and `Drift.OpenBugIsTakenForAFreezeAfterALongCut` is expected to fail in its place.
