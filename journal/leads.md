@@ -18,6 +18,7 @@ Where a row says only how a bug is tested, its page has the rest.
 | A resent `config_set` | A stand-in node | [Fixed](bugs/python-setting-lands-after-success.md) |
 | Closing the Python client from another thread | A test of the clients | [Fixed](bugs/python-close-abandons-write.md) |
 | ioredis loses its `MULTI` | The same | [Fixed with `require-multi`](bugs/ioredis-loses-multi.md), and open without |
+| redis-py's `transaction()` after a lost reply | A relay dropped the reply to `EXEC` | It applied twice, as with Redis. [Open.](bugs/redis-py-repeats-a-transaction.md) |
 | A Python snapshot after `NOPIN` | Its node was paused | [Fixed](bugs/python-pin-is-not-taken-again.md) |
 | An age ahead of the clock | About 14,000 ages across steps of the clocks; then the seed was traced | [The checker was wrong.](bugs/age-seems-ahead-of-the-clock.md) |
 
@@ -35,6 +36,9 @@ Where a row says only how a bug is tested, its page has the rest.
 | `ReadAhead::PutBack` holds room for 40 s | Only read | Left. The room is the pool's for reading ahead, and a scan that finds none is only slower. |
 | A slow change of leader, on a 600 ms store with a lease of 8 s | Three nodes on MinIO | All served writes again 22 s after a `STEPDOWN`, and 23 s after a kill. It is [the cost of an election](bugs/failover-takes-thirty-requests.md), by its size. It was not traced. |
 | Refused dates after a stop of all nodes, a pause of all, or a `STEPDOWN` | Each three times, on a directory, on MinIO, and on MinIO 0.2 s away | Did not show with [exact dates](exact-dates.md): all 7,569 reads were served, and right. |
+| A cluster fills a MinIO of three drives | Six fillings | Four changed the leader. [Fixed.](bugs/full-minio-taken-for-an-outage.md) |
+| SIGTERM to every node at once | A leader whose successor was paused | It drained for 7 s. [Fixed.](bugs/handover-lengthens-a-drain.md) |
+| `LAGGING` in seed 15027039 | A node started during its leader's pause | [Known, and open](bugs/stalled-log-taken-for-freeze.md) |
 | The ride's watchdog | Read, and given a test | [Fixed](bugs/ride-watchdog-off-after-a-pause.md) |
 | A thread for each lookup of a name | Lookups of 5 s, with no limit on threads | [Fixed](bugs/slow-lookups-keep-followers-out.md) |
 | A failed `epoll_ctl` aborts | Read, and given a test | [Fixed](bugs/refused-watch-aborts-a-node.md) |

@@ -26,7 +26,7 @@ bool AsksToSlowDown(const S3Answer& answer) {
 // A full disk is a 507. MinIO's quota is a 400, and Ceph's a 403. When MinIO's disk fills part
 // way through an upload, it may pass on the system's words in a 500.
 bool IsFull(const S3Answer& answer) {
-  return answer.http.status == 507 ||
+  return answer.http.status == 507 || answer.drives_lack_room ||
          (MayBeMinio(answer.server_kind()) &&
           absl::StrContains(answer.message, "no space left on device")) ||
          IsOneOf(answer.code, {"XMinioAdminBucketQuotaExceeded", "QuotaExceeded"});
@@ -65,7 +65,7 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
     return fmt::format("the bucket is not in the region {} (AWS_REGION)", settings.region);
   }
   if (IsFull(answer)) return "the store has no room";
-  // MinIO blames the body for any write that fails. A full disk gives a 507 to a later attempt.
+  // MinIO blames the body for any write that fails.
   if (code == "IncompleteBody") return "the upload was cut short, or the store's disk failed it";
   if (code == "AccessDenied" && absl::StrContains(answer.message, "explicit deny")) {
     return "a policy denies this request. If it demands x-amz-server-side-encryption, which Varve "
@@ -130,6 +130,10 @@ bool S3Answer::passing() const {
          throttled() || spoils_connection() || (http.status >= 500 && http.status != 501) ||
          IsOneOf(code, {"RequestTimeoutException", "RequestTimeTooSkewed", "IncompleteBody",
                         "PriorRequestNotComplete"});
+}
+
+bool S3Answer::may_mean_full() const {
+  return MayBeMinio(server_kind()) && IsOneOf(code, {"SlowDownWrite", "IncompleteBody"});
 }
 
 bool S3Answer::throttled() const { return http.status == 503 || AsksToSlowDown(*this); }

@@ -24,6 +24,8 @@ struct S3Answer {
   bool passing() const;
   // Whether the store asks for fewer requests.
   bool throttled() const;
+  // Whether MinIO gives this answer to an upload that fills its drives, among other failures.
+  bool may_mean_full() const;
   // Whether the connection that it came on is of no more use.
   bool spoils_connection() const;
   Refusal refusal() const;
@@ -37,7 +39,8 @@ struct S3Answer {
   HttpResponse http;  // Its status is zero if no response came.
   std::string code;   // S3's name for the error, such as "NoSuchKey".
   std::string message;
-  bool resent = false;  // Another copy of the request may have taken effect.
+  bool resent = false;            // Another copy of the request may have taken effect.
+  bool drives_lack_room = false;  // It may mean a full store, and MinIO's list of drives agrees.
 };
 
 }  // namespace varve

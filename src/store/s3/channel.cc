@@ -6,6 +6,7 @@
 #include "base/async.h"
 #include "base/counter.h"
 #include "store/backend.h"
+#include "store/s3/server_check.h"
 
 namespace varve {
 namespace {
@@ -16,6 +17,8 @@ Counter dropped("store_gets_dropped", "Gets that were never sent, since their re
 
 constexpr Duration kLockedAfter = 3s;
 constexpr Duration kWarningInterval = 10s;
+// Uploads wait for the check, and a server that is away can hold it up.
+constexpr Duration kRoomCheckPatience = 500ms;
 
 }  // namespace
 
@@ -69,14 +72,19 @@ void S3Channel::LetWaitersIn() {
 Task<S3Answer> S3Channel::Retry(const S3Request& request) {
   Instant deadline = Now() + tuning_.longest_retrying;
   Backoff backoff(25ms, 1s);
+  int failed_uploads = 0;
   for (int attempt = 1;; ++attempt) {
     const Duration asked_at = StoreClock::Uptime();
     S3Answer answer = co_await Attempt(request);
     answer.resent = answer.resent || attempt > 1;
-    failing_ = answer.passing();
     if (options_.clock != nullptr && answer.http.date != Timestamp{}) {
       options_.clock->Set(asked_at, answer.http.date);
     }
+    // A single one may only have been cut short.
+    if (request.method == "PUT" && answer.may_mean_full() && ++failed_uploads > 1) {
+      answer.drives_lack_room = co_await AskWhetherDrivesLackRoom();
+    }
+    failing_ = answer.passing();
     if (answer.server_kind() != ServerKind::kOther) server_kind_ = answer.server_kind();
     expiry_.Note(request.key, answer.http.expiration, Now());
     if (answer.refusal() > refusal_) refusal_ = answer.refusal();
@@ -92,6 +100,15 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
     retries.Add();
     co_await backoff.Wait();
   }
+}
+
+Task<bool> S3Channel::AskWhetherDrivesLackRoom() {
+  const S3Request request{.method = "GET", .server_path = "/minio/admin/v3/storageinfo"};
+  TaskScope scope;
+  // It takes no turn, since the uploads that wait for it may hold them all.
+  const Future<S3Answer> list =
+      Start(scope, Attempt(request)).OrAt(Now() + kRoomCheckPatience, S3Answer());
+  co_return DrivesLackRoom(co_await list);
 }
 
 Task<S3Answer> S3Channel::Attempt(const S3Request& request) {

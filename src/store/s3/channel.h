@@ -72,6 +72,7 @@ class S3Channel {
 
   void LetWaitersIn();
   Task<S3Answer> Retry(const S3Request& request);
+  Task<bool> AskWhetherDrivesLackRoom();
   Task<S3Answer> Attempt(const S3Request& request);
   Task<> SendCopy(const S3Request& request, Race& race);
   Task<> SendCopyIfSlow(const S3Request& request, Race& race, HedgeTimer& timer);

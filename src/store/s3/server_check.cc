@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <set>
+#include <utility>
 
 #include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
@@ -21,6 +22,8 @@ namespace varve {
 namespace {
 
 constexpr Duration kSettingsPatience = 5s;
+// MinIO's figure for a drive's room is up to 2 s old, and this much may have been written since.
+constexpr uint64_t kNearlyFullBytes = uint64_t{1} << 30;
 
 nlohmann::json FieldOf(const nlohmann::json& object, const char* name) {
   return object.contains(name) ? object[name] : nlohmann::json();
@@ -263,6 +266,22 @@ Task<Result<DriveReport>> ReportDrivesOf(S3Channel& channel, ServerKind kind) {
     if (errors.is_number_unsigned()) report.errors += errors.get<uint64_t>();
   }
   co_return report;
+}
+
+bool DrivesLackRoom(const S3Answer& list) {
+  // MinIO leaves out a field that is zero.
+  const auto number = [](const nlohmann::json& object, const char* name) {
+    const nlohmann::json field = FieldOf(object, name);
+    return field.is_number_unsigned() ? field.get<uint64_t>() : 0;
+  };
+  const nlohmann::json storage = JsonOf(list);
+  const nlohmann::json drives = FieldOf(storage, "Disks");
+  const uint64_t parity = number(FieldOf(storage, "Backend"), "StandardSCParity");
+  if (std::cmp_greater(CountAway(drives), parity)) return false;
+  return std::ranges::any_of(drives, [&](const nlohmann::json& drive) {
+    const uint64_t little = std::min(kNearlyFullBytes, number(drive, "totalspace") / 2);
+    return FieldOf(drive, "state") == "ok" && number(drive, "availspace") < little;
+  });
 }
 
 }  // namespace varve

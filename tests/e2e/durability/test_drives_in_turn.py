@@ -45,6 +45,10 @@ class Drives:
     def replace(self, drive):
         self._run(f"mount -t tmpfs tmpfs drive{drive}")
 
+    def leave_room(self, disk, room):
+        used = shutil.disk_usage(self.machine / f"disk{disk}").used
+        self._run(f"mount --options-mode ignore -o remount,size={used + room} disk{disk}")
+
     def objects(self, disk, folder):
         top = self.machine / f"disk{disk}" / BUCKET / folder
         return {os.path.relpath(path, top) for path, _, files in os.walk(top) if "xl.meta" in files}
