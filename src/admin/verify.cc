@@ -278,7 +278,7 @@ class Verifier {
 
   Task<Status> CheckLatch(Latch latch) {
     const std::string name = LatchName(latch);
-    const Result<Bytes> object = co_await store_.Get(name, {.changes = true});
+    const Result<Bytes> object = co_await store_.Get(name, {});
     co_return NoteNumber(name, object);
   }
 

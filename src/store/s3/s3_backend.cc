@@ -34,11 +34,13 @@ std::string RangeHeader(const GetOptions& options) {
 // believed. So whatever is read is at least as new as the last write that succeeded.
 Status CheckUnversioned(const S3Channel& channel, const S3Answer& answer) {
   if (!answer.names_minio_version()) return kOk;
-  return MakeError(ErrorCode::kUnavailable,
-                   "MinIO keeps versions in the bucket {0}, and gives old ones while drives are "
-                   "away, which loses acknowledged writes. Suspend its versioning, as with `mc "
-                   "version suspend ALIAS/{0}`",
-                   channel.settings().bucket);
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "MinIO keeps versions in the bucket {0}, and gives old ones while drives are "
+      "away, which loses acknowledged writes. Suspend its versioning, as with `mc "
+      "version suspend ALIAS/{0}`. If a cluster was copied there while it was on, then copy it "
+      "again, or run `varve takeover --store-is-whole` with every drive there",
+      channel.settings().bucket);
 }
 
 Task<Result<Bytes>> GetObject(S3Channel& channel, std::string name, GetOptions options,

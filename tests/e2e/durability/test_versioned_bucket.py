@@ -1,7 +1,9 @@
 """A bucket with versioning, in which MinIO gives an object's old bytes while drives are away."""
 
+import contextlib
 import os
 import re
+import subprocess
 import time
 
 import pytest
@@ -43,6 +45,43 @@ def test_a_node_upgrades_a_store_that_had_versioning_and_tells_of_that(start_clu
     assert wait_until(lambda: rows_at(node, "LATEST")) == expected
     node.stop()
     assert "keeps versions" in node.log()
+
+
+def request(path, *options, body=None):
+    key = "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format_map(os.environ)
+    command = ["curl", "-fsS", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", key, *options]
+    command += ["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+    url = f"{os.environ['AWS_ENDPOINT_URL']}/{BUCKET}/{path}"
+    return subprocess.run([*command, url], input=body, capture_output=True, check=True).stdout
+
+
+@pytest.mark.parametrize("cure", ["copy it again", "--store-is-whole"])
+def test_a_copy_that_was_made_with_versioning_is_told_its_cure(drives, start_cluster, cure):
+    def copy_latches():
+        for name in drives.objects(0, "db/latches"):
+            path = f"db/latches/{name}"
+            with contextlib.suppress(subprocess.CalledProcessError):  # It may be half deleted.
+                request(path, "-X", "PUT", "--data-binary", "@-", body=request(path))
+
+    node = start_cluster(1, store=STORE).leader()
+    wait_until(lambda: node.call("PUT", "key", "kept"))
+    node.stop()
+    time.sleep(NOTICE_SECONDS)  # Its last request may still land.
+    set_versioning("Enabled")
+    copy_latches()
+    varve("verify", "--store", STORE)
+    set_versioning("Suspended")
+    node.start(wait=False)
+    wait_until(lambda: cure in node.log(), "the advice")
+    node.kill()
+    time.sleep(NOTICE_SECONDS)
+    if cure == "copy it again":
+        copy_latches()
+    else:
+        varve("takeover", "--store", STORE, cure)
+    node.start()
+    wait_until(lambda: node.call("PUT", "other", "kept"))
+    assert wait_until(lambda: node.call("GET", "key")) == b"kept"
 
 
 @pytest.mark.parametrize(("nodes", "killed"), [(1, False), (3, False), (3, True)])
