@@ -14,6 +14,8 @@ Both now use `ReportUnlisted`, which fails if the server has shown that it is Mi
 A write quorum of 1 is evidence enough, since in MinIO's source only a lone drive has it. The trial refuses too, so that a rolling upgrade stops at its first node, and not at its last failover.
 
 To demand the list of every server but Amazon's would shut out all that are not MinIO. Those give the same answers as a proxy that hides every sign.
+The first fix did shut some out, as a model-made test of it found: it took no answer at all for a sign of MinIO, as when only the bucket's own host name resolves. `Drives.AnotherKindOfServerNeedsNoList` now covers that.
+If such a server answers 503 under `/minio/`, a new node waits on an empty store, and logs that it holds no cluster, where it used to exit.
 
 **Tests.** `test_no_store_is_made_while_drives_are_away`, `test_no_store_is_made_over_a_hidden_one_by_a_key_that_cannot_ask` and `Drives.NoListIsNotACleanOne`.
 `test_no_store_is_made_over_a_hidden_one_with_no_sign_of_minio` is expected to fail.

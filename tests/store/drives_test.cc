@@ -45,7 +45,9 @@ TEST(Drives, ALoneOneNeedsNoList) {
 }
 
 TEST(Drives, AnotherKindOfServerNeedsNoList) {
-  for (const int status : {400, 403, 404}) EXPECT_EQ(CheckUnlisted("Ceph", {status}, status), "OK");
+  for (const int status : {400, 403, 404, Response::kHangUp}) {
+    EXPECT_EQ(CheckUnlisted("Ceph", {status}, status), "OK");
+  }
 }
 
 // How many of the store's objects HealAll asks for. With `goes_down`, all fails from the first

@@ -155,7 +155,7 @@ Result<DriveReport> ReportUnlisted(ServerKind kind, const S3Answer& health, cons
   const int to_write = health.http.unsettled_quorum;
   if (to_write == 1) return DriveReport{.drives = 1, .away = health.ok() ? 0 : 1};
   const bool withheld = health.ok() && (list.http.status == 403 || list.passing());
-  if (kind != ServerKind::kMinio && to_write == 0 && !withheld && list.http.status != 0) {
+  if (kind != ServerKind::kMinio && to_write == 0 && !withheld) {
     return DriveReport();
   }
   return MakeError(ErrorCode::kUnavailable,
