@@ -79,3 +79,20 @@ That is the likely cause of the leader's 12% more CPU time, though no run tested
 - MinIO's own CPU time. The whole machine used 678, 646 and 617 CPU seconds for a turn of the old build, and 729, 734 and 722 for one of the new.
 - MinIO with several drives or across a network, and Amazon S3.
 - The full peak, a run of full size or length, and the time of a failover.
+
+## Again, at 1a0c5b05
+
+The method is the same. The host was busy in each build's first run. No answer was wrong, and no request failed.
+
+| Waits in ms | dc27ab18 | 1a0c5b05 |
+| --- | --- | --- |
+| Directory: verdict | Not held, held, held | Void, held, held |
+| Directory: reads, p50 | 1.14, 0.94, 0.87 | 1.49, 0.92, 0.93 |
+| Directory: reads, p99 | 7.2, 2.1, 1.8 | 69, 2.0, 2.0 |
+| Directory: writes, p50 | 3.58, 3.14, 3.04 | 5.38, 3.46, 3.42 |
+| Directory: writes, p99 | 14, 8.2, 4.5 | 91, 7.8, 5.3 |
+| Directory: cores that the host withheld | 1.27, 0.21, 0.02 | 3.09, 0.01, 0.01 |
+| MinIO: verdict | Not held, in all three | Not held, in all three |
+| MinIO: reads, p50 | 2.30, 2.30, 2.18 | 3.42, 2.98, 2.98 |
+| MinIO: writes, p50 | 7.9, 8.2, 6.9 | 25.1, 19.2, 18.7 |
+| MinIO: writes, p99 | 20, 22, 17 | 75, 31, 30 |

@@ -5,17 +5,16 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
-| [An age showed a late write, once it had tired of waiting](age-guesses-after-a-stall.md) | partly fixed | in a stall of the log, an age that falls in its last second waits for the next batch, even on a trusted clock. With MinIO 0.7 s away, ages of up to 2 s take twice as long, and up to a quarter get `LAGGING`. |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [Some dates are still inexact or refused](dates-that-are-not-exact.md) | open | none yet |
-| [While a clock is disputed, a stalled write shows too soon](disputed-clock-hides-a-stall.md) | partly fixed | one more line of the calendar for each such stall |
 | [A follower that drops a push loses its verdict, if the leader collects the log at once](dropped-push-loses-a-verdict.md) | open, only with the simulator's tunings | none |
 | [A failover takes far more than a dozen requests](failover-takes-thirty-requests.md) | partly fixed | on a slow store, a follower asks its peers after a lease or 2.25 creates of silence, where it allowed four creates |
 | [Many failovers in a full store use up its reserve](failovers-use-up-the-reserve.md) | open | none yet |
 | [A small store can be full again just after it has room](full-again-just-after-room.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [Valkey GLIDE cannot be given several nodes' addresses](glide-refuses-several-addresses.md) | open | none |
+| [Finds in the last fixes to clients, tools and starts](last-finds-in-tools-and-starts.md) | open | none yet |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [Defences that only a private network supplies](missing-defences.md) | open. Each needs a new feature, and none was tried. | none yet |
@@ -27,6 +26,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [TSan now and then reported a race inside OpenSSL](race-report-in-openssl.md) | not a bug of the product, and the report is avoided | a node decodes all of its authorities as it starts |
 | [A cut-off follower refuses `RECENT` if MinIO is 0.3 s or more away](recent-refused-on-a-distant-minio.md) | open | none yet |
 | [RECENT waits for the next leader after a busy one has died](recent-waits-for-a-leader.md) | partly fixed | a proof names a slot, so a `LATEST` read behind a relay can wait for one more hop |
+| [redis-py's `transaction()` applies twice if the reply to `EXEC` is lost](redis-py-repeats-a-transaction.md) | open; no server can fix it | none |
 | [A proxy that repeats an old write, while MinIO hides the log's end, loses a write](repeated-write-lowers-a-mark.md) | open. No fix can exist. | none |
 | [Eight elections in a row that are cut short leave no leader on MinIO](rounds-run-out.md) | open. It came with the fix of [a worse bug](false-miss-loses-writes.md). | none |
 | [A planned handover refuses writes if MinIO is distant](slow-handover-refuses-writes.md) | open | none yet |
@@ -54,6 +54,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The simulator's check of ages missed a step before a freeze](age-check-misses-a-step.md) | fixed; the answer was right | none |
 | [An age was too young by a step of the clock](age-counts-an-unlogged-step.md) | fixed before its release | none |
 | [A follower counted an age from the first records of a leader that had thawed](age-from-a-thawed-leaders-log.md) | fixed | on a follower with no trusted clock and no reply from its leader, an age waits for four records, where it waited for one or two. With an idle leader and the default lease that is up to 1 s. A slow store adds about ten of its requests, so at 0.3 s such an age gets `LAGGING`. |
+| [An age showed a late write too soon](age-guesses-after-a-stall.md) | fixed | an age that falls where a late write may or may not have taken effect waits for the next batch, even on a trusted clock. After a restart of every node, it waits about 1 s for the new leader to date that write. With MinIO 0.7 s away, an age of 0.1 s takes about 2 s on the leader, as on a follower, where it took 0.7 s. None of about 500 ages got `LAGGING`. The state is no longer logged after each stall. |
 | [A simulated age seemed to be ahead of the cluster's clock](age-seems-ahead-of-the-clock.md) | fixed, in the checker | none |
 | [For a second after a stall, an age showed a write that had only just landed](age-shows-a-late-write-at-first.md) | fixed, for a stall of over about 1.5 s, if the next batch lands within 0.5 s | the state is logged once more after a stall. A short age waits up to 0.5 s while over 2.5 s of the log are undated. |
 | [An age that reached past a restart was too young](age-too-young-after-restart.md) | fixed | The cluster's state gains a field. |
@@ -109,6 +110,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Deleted values can stay in a quiet store for good](deleted-data-never-freed.md) | fixed | a step of compaction looks up each sample that it newly draws, in the runs above it |
 | [Reads and writes stood still for 10 to 40 ms as a node opened more files](descriptor-table-stalls.md) | fixed | up to 512 KiB of the kernel's memory for each process, and one such wait at the start |
 | [Followers of a dismissed leader understated their lag](dismissed-leader-understates-lag.md) | fixed | with deputies, a follower's lag reads up to 50 ms higher |
+| [While a clock is disputed, a stalled write shows too soon](disputed-clock-hides-a-stall.md) | fixed | one more line of the calendar for each such stall, and in a cut one for each batch that is in flight |
 | [A date lacked writes while a clock was disputed, or before an upgrade](disputed-dates-are-guessed.md) | fixed | such dates get `ERR` if a write lies near, and so do dates from before the upgrade |
 | [A follower with a distant store stayed behind for good](distant-follower-stays-behind.md) | fixed | such a follower jumps to a checkpoint sooner, with cold caches. While it is 256 records behind and not gaining, it looks for a new root every 2 s, and may fill the unused part of its ingest's memory with pushes. |
 | [A follower 250 ms from its leader never opened a link to it](distant-link-never-opens.md) | fixed | a complaint about a new leader comes later by the time that the first link took to open. |
@@ -177,6 +179,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [On a MinIO with no inodes left, failovers stop sooner than in 0.3.0](full-inodes-end-failovers-sooner.md) | fixed | on MinIO a leader has 184 crumbs for its log, not 244 |
 | [Writes got FULL for 8 s after the store had room again](full-long-after-room-is-back.md) | fixed | none |
 | [A power cut of a full MinIO could keep deletes and lose their root](full-minio-loses-its-root.md) | fixed, for roots that this release writes | none beyond that of anchors |
+| [An upload that does not fit in MinIO was taken for an outage](full-minio-taken-for-an-outage.md) | fixed | each repeat of such a failure asks MinIO for its drives, and waits up to 0.5 s. A failing drive that is also nearly full is reported as `FULL`. |
 | [A node with a full queue of writes refused a pin's renewal](full-queue-refuses-pins.md) | fixed | none |
 | [In a full store a candidate adopted records with no twin, and a late fence cut off its writes](full-store-adopts-without-twin.md) | fixed | A failover in a full store needs room for a copy of the dead leader's unconfirmed records, usually a few bytes and at most about 4 MiB. The reserve gives it. If others have taken the reserve's room too, and there is no garbage, there is no leader until there is room. |
 | [A follower filled the gaps between pushes one at a time](gaps-filled-one-by-one.md) | fixed | none |
@@ -199,7 +202,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [On a MinIO 0.95 s away, a write to an idle cluster got UNKNOWN](heartbeats-bunch-on-a-slow-store.md) | fixed before its release | none |
 | [A write that was held after a pause could take over 4 s](held-write-outlasts-four-seconds.md) | fixed | such a write has up to 0.75 s less to get its verdict |
 | [A leader that missed the newest roots left a store on which no node started](hidden-root-outranks-later-ones.md) | fixed | on S3 servers other than Amazon's, a create, a listing and a delete for each checkpoint, and up to one listing in 2 s for each node |
-| [With MinIO's drives away in turn, `restore` gave an older backup as the latest](hidden-root-restores-an-older-backup.md) | fixed | one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it |
+| [With MinIO's drives away in turn, `restore` gave an older backup as the latest](hidden-root-restores-an-older-backup.md) | fixed, unless the backup that stopped was run with 0.3.0 or earlier, after one of this release | one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it. Each root takes about seven more small requests. After a backup that stopped as it committed, or one of an earlier release, `backup` and `restore --at LATEST` wait 2.3 s, and fail while a drive is away |
 | [`init`, `restore` and `backup` replaced a store that absent drives hid](hidden-store-taken-for-empty.md) | fixed, but open where a proxy hides every sign that the server is MinIO | no store is made in MinIO while one of its drives is away. Behind a proxy that drops MinIO's headers, even a lone drive needs `admin:StorageInfo`. |
 | [HISTORY stopped at 100,000 versions with no sign](history-stops-silently.md) | fixed | none |
 | [The horizon moved a moment early after a change of leader](horizon-early-after-handover.md) | fixed | The cluster's state gains a list of up to 16 spans. For one retention after a change of leader, the horizon trails further by the time that was made up: usually a few milliseconds, and at most 1 s for each change. |
@@ -273,6 +276,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A new leader made up too little of the time that the last batch took](lost-second-not-made-up.md) | fixed | none |
 | [A directory that loses its last records is served in silence](lost-tail-with-no-note.md) | fixed, but for the last second, and for a store that is put back whole | in a directory or on Amazon's S3, a listing, a create and a delete each second; accepting a loss takes one more `rm` |
 | [A lower `--keep` did not help a full backup store](lower-keep-makes-no-room.md) | fixed | a backup store holds a step of compaction's room as filler, as a cluster's store does. That is about a tenth of a store of 100 MB, as much again for one of under 1 MB, and a few hundred MB for a large one. A backup that is given a lower `--keep`, finds the store full and then fails may have dropped the backups beyond that number. |
+| [In a full store on MinIO, a lower `--keep` dropped backups and made no new one](lower-keep-outruns-minios-trash.md) | fixed | such a backup can take half an hour with MinIO's defaults, and holds its pin meanwhile. One that can never fit fails 7 minutes later than it did |
 | [Writes went to database 0 after a SELECT that was not a number](malformed-select-writes-database-0.md) | fixed | none |
 | [A node's memory grew without bound under steady load](memory-grows-under-steady-load.md) | fixed | about 1% of a node's CPU in the main job, and about a tenth more for a `GET` of 1 MB. The page pool's lock is taken 20 to 40 times as often. |
 | [A connection that MinIO had timed out was used again](minio-dead-connection.md) | fixed | The idle connections of one class of requests are closed after such an answer. |
@@ -315,6 +319,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [One prompt answer kept a slow deputy on the panel](one-prompt-answer-keeps-a-slow-deputy.md) | fixed | none |
 | [One object that could not be deleted stopped all collection](one-undeletable-object.md) | fixed | none |
 | [One wrong date from the store stopped reads by age](one-wrong-date-stops-ages.md) | fixed | none |
+| [On a slow store, a date showed a write over 0.5 s too soon](open-batch-shown-too-soon.md) | fixed | more lines of the calendar on a slow store. If batches stay open for 0.5 s, each takes one, and [old dates are crowded out](dates-that-are-not-exact.md) within minutes. |
 | [A balancer's default health check got 405](options-probe-refused.md) | fixed | none |
 | [A file system that ran out of inodes left no leader](out-of-inodes.md) | fixed | 256 more objects of one byte in the reserve; a candidate in a full store lists it every 5 s |
 | [An outage used up the retention and expired pins](outage-uses-up-retention.md) | fixed | history and pins are kept longer by the length of each outage and failover |
@@ -490,6 +495,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A token expired before its write had landed](token-expires-in-a-stall.md) | fixed | tokens are kept longer by the length of each stall |
 | [A copy of a write could outlive its token inside a node](token-outlived-in-node.md) | fixed | a token's row is kept for 210 s, not 105 |
 | [The configuration file was not read as TOML](toml-misread.md) | fixed | the build needs toml++, and text without quotes is now refused |
+| [`backup` and `restore` exited with 2 as one drive of MinIO returned and another left](tools-blame-the-store-as-drives-change.md) | fixed | on any S3 server but Amazon's, the tools take 3 s to refuse a mistyped bucket. With several drives they take 2.3 s to refuse an unsafe store. Both exit with 1 if MinIO has a drive away, or withholds its list |
 | [The tools gave up when five neighbouring nodes were silent](tools-give-up-on-lost-zone.md) | fixed | a retry waits up to 2 s for all nodes to be asked |
 | [The tools never learned of nodes that joined](tools-miss-new-nodes.md) | fixed | each tool makes one short connection every 2 s |
 | [One transaction stopped a serving thread for 11 s](transaction-stalls-thread.md) | fixed | none |
@@ -503,6 +509,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Two power cuts of MinIO in one election left a gap in the log](two-power-cuts-in-an-election.md) | fixed | a candidate sends two gets of one byte for each unconfirmed record, where it sent one look. No step is added. |
 | [A write could wait at the port without bound](unaccepted-connection-never-stale.md) | fixed | one system call for each accepted connection |
 | [A failover takes up to two leases if the leader's records land unconfirmed](unconfirmed-records-delay-failover.md) | fixed | a write that comes while a create is overdue waits for one more create. A follower reads the store after a push is late by three eighths of the lease, not half. |
+| [A write that its leader never confirmed was dated by its landing](unconfirmed-write-dated-by-its-landing.md) | fixed, if the next leader was in touch with the last or is the same process | a line of the calendar for each such write |
 | [A write passed its deadline, after a step of the clock that was never dated](undated-step-hides-lost-time.md) | fixed | after such a failover, writes with near deadlines can get `OVERLOADED` for a minute |
 | [After a failed delete, a lost root made `restore` give an older backup](undeleted-manifest-restores-old-backup.md) | fixed before its release | backups fail while an older manifest cannot be deleted |
 | [An unfinished first backup by the next release shuts this one out](unfinished-next-backup-locks-store.md) | fixed | after a later release's `restore`, its new format needs an `UPGRADE` |
@@ -535,6 +542,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An overlay that ignores syncs was accepted](volatile-overlay-accepted.md) | fixed | none |
 | [A connection that waited at a paused node's port was closed for silence](waiting-connection-taken-for-silent.md) | fixed | the kernel also probes connections that wait to be accepted, on every port, and resets one that is cut off for 6 s |
 | [EXEC committed unguarded after a refused WATCH](watch-inside-multi-commits.md) | fixed | a difference from Redis, which lets such a transaction go on |
+| [Beside a dispute between the clocks, a date lacked a write](weak-evidence-beside-a-dispute.md) | fixed | once a store's clock that was wrong for minutes is set right, dates near the writes of that time stay refused |
 | [DIGEST ran on after its client had gone, and one SCAN could take 5 s](work-outlasts-its-client.md) | fixed | a page of SCAN with a costly pattern is shorter |
 | [A write just after a pause was refused at once as too late](write-after-pause-refused-early.md) | fixed | a follower that was paused for 2 s always dials its leader again, which takes two round trips |
 | [A write took effect after its deadline, and after the read that had settled it](write-lands-after-its-deadline.md) | fixed | while a write with `NOTAFTER` is past its deadline and not yet in the store, all fresh reads wait, and then get `LAGGING`, with deputies too |
