@@ -111,3 +111,23 @@ A model that wrote none of them read these changes, up to `e7fca9fd`, and ran no
 | `CostlyElection.TakesAtMostFifteenRequests…` is no longer expected to fail | Stricter | The scene and the limit are the same. |
 | `OpenBugShowALateWriteInAnAge…` adds a short stall | Stricter | The old case keeps its numbers, and each must fail by itself. |
 | Fixtures for a copied store, a cluster that is ahead and a killed `init`; the balancer's wait as a parameter | As strict | The old tests keep every assertion and limit. |
+
+## With late batches, a bound on events, and backups while drives are away
+
+A model that wrote none of them read `1a0c5b05` and the changes up to `c4999cfc`, and ran nothing.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `CheckHold` subtracts steps and slews | The old rule was wrong, but the new is **looser** than it need be | It took the clock's time for true time. But `MostGained` reaches to the sightings on either side of the hold, and includes gains that are not yet dated. So a step just outside a hold can cancel its check, while `CheckAge` still allows the whole hold. Subtract only what was gained within it. |
+| Holds also come from `View::late` and whole late lines, and the longest counts | **Looser,** with the fix | More of the product's own claims widen two bounds of an age, and only `CheckHold` verifies them. Both bounds in true time are unchanged. No new planted bug shows that a false hold is caught. |
+| `LargeCluster` fails beyond 32 million events | Stricter than the hour alone, **looser** than 900 s | The comparison supports chance as the cause. But the bound uses the older, faster run. At the later one's speed, 900 s is 25.6 million, which 12 of the 13 schedules also meet. The seed took 18.4 million. Each event may now cost five times as much unnoticed. |
+| The test of steady pipelines runs alone | **Looser** conditions, with the same assertions | It needs its store to keep pace, but that the failing run was starved is only inferred, and four runs with a lagging store passed. It should measure that pace, to tell the two failures apart. |
+| `test_a_backup_that_a_hidden_rival_replaces…` replaces two tests | **Looser** | The expected failure demanded that the later backup be kept. It may now be replaced if it exits with 1, so it was never confirmed. The fault is softer too: the drive is reported away only after the first table, or that backup would be refused before the race. |
+| Two tests expect "is saved, but" with a drive away or failing | **Looser,** for a narrower promise | They were not wrong: such a backup used to succeed. The changelog says so. Healing and sweeping are checked as before, but the test of healing never demands code 0 after the drive's return. |
+| Three inputs with the key `ID` now stop `import`; a fuzzer's seed has `IE` | As strict, for a **narrower promise** | They were not wrong: the manual of 0.3.0 calls `ID,Indonesia` data. The same keys must be stored with `--headers keep`, which is an upgrade step. |
+| The warning of versions is tested after a suspension | The old test relied on the bug | It ran a cluster on a bucket that loses writes. New tests demand a refusal there. |
+| A key that may not see the erasure sets gets code 1, not 2 | As strict | That was an expected failure. The refusal must name the permission. |
+| A write's own `NOTAFTER` no longer overrides its wrapper's | The old test was wrong | It contradicted an expected failure. Both orders are now tried. |
+| Two tests of a lost tail also delete from `reached/` | As strict | One follows the new step, and the other shows what is left of the bug. A new test demands the refusal. |
+| `test_late_writes.py` and `Contender::Stand` are split; the newest redis-py skips one new test | As strict | No line of a test is lost. The skipped one is of a tool, and runs with the others. |
+| Other expected failures became ordinary tests | Stricter | Their scenes and limits are the same. |
