@@ -20,6 +20,14 @@ from writes.sockets import (
 )
 
 
+def value_after_giving_up(node, wire):
+    wire.close()
+    node.resume()
+    wait_for_clients(node, 1)
+    wait_until(lambda: node.call("SET", "later", 1))
+    return node.call("GET", "k")
+
+
 def test_a_busy_connection_that_closes_in_a_pause_has_given_up(lone, connect):
     wire = connect(lone)
     assert wire("SET", "k", "kept") == "OK"
@@ -52,11 +60,7 @@ def test_a_write_that_was_given_up_in_a_short_pause_is_not_applied(lone, connect
         wire.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     else:
         time.sleep(0.5)  # The client's timeout.
-    wire.close()
-    lone.resume()
-    wait_for_clients(lone, 1)
-    wait_until(lambda: lone.call("SET", "later", 1))
-    assert lone.call("GET", "k") == b"kept"
+    assert value_after_giving_up(lone, wire) == b"kept"
 
 
 @pytest.mark.parametrize(("count", "size"), [(1, 300_000), (3000, 100)])
@@ -69,11 +73,7 @@ def test_a_close_that_a_short_pause_left_behind_a_full_window_is_giving_up(
     lone.pause()
     wire.send(frame("SET", "k", bytes(size)) * count)
     time.sleep(1.2)  # The client's timeout.
-    wire.close()
-    lone.resume()
-    wait_for_clients(lone, 1)
-    wait_until(lambda: lone.call("SET", "later", 1))
-    assert lone.call("GET", "k") == b"kept"
+    assert value_after_giving_up(lone, wire) == b"kept"
 
 
 def send_in_a_long_pause(node, wire, *commands):
