@@ -149,7 +149,9 @@ Result<Timestamp> ChooseTimestamp(const ReadRequest& request, const View& view, 
                                  request.when.ts < StoreDateFor(freshness, now) + 1s;
     if (!is_date || !may_have_passed) return TooNew(ts, clock);
   }
-  return WaitOrRefuse(request, view, freshness.fresh_at, now);
+  // A date that the log has passed needs only the next batches, and not that the node be current.
+  const Instant grown_at = ts <= view.applied_ts() ? view.applied_by : kLongAgo;
+  return WaitOrRefuse(request, view, std::max(freshness.fresh_at, grown_at), now);
 }
 
 }  // namespace varve

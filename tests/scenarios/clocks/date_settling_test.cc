@@ -2,8 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "session/read_point.h"
+#include "tests/scenarios/stories.h"
 
-namespace varve {
+namespace varve::sim {
 namespace {
 
 TEST(DateSettling, GoesByTheLogAndNotByTheTimeThatPasses) {
@@ -25,5 +26,21 @@ TEST(DateSettling, GoesByTheLogAndNotByTheTimeThatPasses) {
   EXPECT_TRUE(ChooseTimestamp(request, view, began + 6s, true).ok());
 }
 
+TEST(DateSettling, IsAwaitedByANodeThatReadsTheEndOfAnOutageBeforeItHearsTheLeader) {
+  TestCluster cluster({.nodes = 1});
+  TestNode& follower = cluster.AddNode({.may_lead = false});
+  follower.Put("k", "v");
+  for (TestNode& node : cluster.nodes()) node.CutOffFromStore();
+  cluster.RunFor(4s);
+  const Timestamp date = cluster.outside().WallTime();
+  cluster.RunFor(4s);
+  cluster.Heal();
+  follower.Isolate();
+  cluster.WaitUntil([&] { return follower.view()->applied_ts() > date; }, "a later batch");
+  ASSERT_LT(follower.view()->dated_ts, date);
+  ASSERT_GT(follower.view()->Lag(follower.view()->applied_by), kMaxLag);
+  EXPECT_EQ(follower.Get("k", When::Date(date)), "v");
+}
+
 }  // namespace
-}  // namespace varve
+}  // namespace varve::sim
