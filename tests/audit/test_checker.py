@@ -77,6 +77,19 @@ def test_a_stall_of_its_own_node_excuses_only_a_slightly_late_reply(
     assert bool(verdict.unjudged) == too_busy
 
 
+@pytest.mark.parametrize(("kind", "where"), [("outage", None), ("pause", "own")])
+def test_a_failover_is_not_blamed_for_a_date_that_a_later_fault_left_unsettled(
+    real: Real, kind: str, where: str | None
+) -> None:
+    check = "held-through-failover"
+    if not PROMISES[check].applies_to(real[0].settings):
+        pytest.skip("this record's run could not test that promise")
+    forgery = Forgery(*real)
+    read = excuses.refuse_in_a_failover(forgery, -0.1, 0.9, kind, where)
+    cited = f"{read.connection} -> {read.node} at {read.sent:.3f}"
+    assert not any(cited in line for line in judge(forgery, check).broken)
+
+
 def test_a_busy_machine_fails_the_audit(real: Real, capsys: pytest.CaptureFixture[str]) -> None:
     forgery = Forgery(*real)
     excuses.far_too_late_beside_a_long_stall(forgery)

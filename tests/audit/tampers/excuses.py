@@ -1,10 +1,11 @@
 """Broken promises beside a stall or a fault that cannot have caused them."""
 
+from datetime import UTC, datetime
 from operator import attrgetter
 
 from audit.record import INTERPRETER, SILENCE, Request
 from audit.tampers.failures import delay_a_reply, refused_during_failover, slow_failover
-from audit.tampers.forgery import Forgery, breaks
+from audit.tampers.forgery import Forgery, breaks, middle
 
 # Over the 4 s and the slack by 0.2 s, which is little enough to be excused.
 SLIGHTLY_LATE = 4.3
@@ -91,6 +92,45 @@ def fault(f: Forgery, kind: str, request: Request, ago: float = 0, **details: ob
     """One that lasted a second, and ended that long before the reply."""
     end = request.received - ago
     f.add_event(kind=kind, began=end - 1, start=end - 1, end=end, at=end, **details)
+
+
+def refuse_in_a_failover(
+    f: Forgery, date: float | None, began: float, kind: str = "outage", where: str | None = None
+) -> Request:
+    """Leaves only one fault of the store or pause. Both times count from the failover's end."""
+    for dropped in ("stall", "outage", "store-lost", "pause"):
+        f.drop_events(dropped)
+    lost, request = middle(
+        (lost, read.request)
+        for lost in f.real.timeline.events("leader-lost")
+        for read in f.real.reads
+        if read.name == "GETAT" and not read.request.error and read.request.node != lost.node
+        if lost.start < read.request.sent < lost.end
+    )
+    when = "LATEST"
+    if date is not None:
+        when = datetime.fromtimestamp(lost.end + date - f.real.dates.time(0), UTC).isoformat()
+    args = ["GETAT", when, *request.args[2:]]
+    f.change(request, args=args, reply={"error": "LAGGING"}, received=lost.end + 3)
+    start, end = lost.end + began, lost.end + 7
+    node = request.node if where == "own" else where
+    f.add_event(kind=kind, node=node, began=start, start=start, end=end, at=end)
+    return request
+
+
+@breaks("held-through-failover")
+def latest_refused_in_a_failover_just_before_an_outage(f: Forgery) -> None:
+    refuse_in_a_failover(f, date=None, began=0.5)
+
+
+@breaks("held-through-failover")
+def date_refused_in_a_failover_though_it_had_time_to_settle(f: Forgery) -> None:
+    refuse_in_a_failover(f, date=-1.6, began=0.5)
+
+
+@breaks("held-through-failover")
+def date_refused_in_a_failover_before_a_bystander_pauses(f: Forgery) -> None:
+    refuse_in_a_failover(f, date=-0.1, began=0.5, kind="pause", where="bystander")
 
 
 @breaks("errors-have-causes")

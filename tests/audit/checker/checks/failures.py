@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from operator import attrgetter
 
 from audit.checker.causes import UPLOADED_SIZE
+from audit.checker.dates import SETTLING
 from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
 from audit.checker.writes import Outcome, Write
@@ -105,11 +106,26 @@ def failover(e: Evidence, v: Verdict) -> None:
         v.expect(in_time, "writes resumed with", first, lost)
 
 
+def _overtaken_dates(e: Evidence, lost: Event) -> set[Request]:
+    """Reads whose date was in their node's last 2 s of log when a later fault took the log away."""
+    return {
+        read.request
+        for read in e.reads
+        if read.asked and lost.start < read.request.sent < lost.end and read.dated
+        for fault in e.timeline.faults(
+            ("outage", "store-lost", "pause"), read.request.node, lost.end, read.request.received
+        )
+        if lost.end < fault.began < e.dates.time(read.asked) + SETTLING
+    }
+
+
 @promise(nodes=3)
 def held_through_failover(e: Evidence, v: Verdict) -> None:
     for lost in e.timeline.events("leader-lost"):
+        overtaken = _overtaken_dates(e, lost)
         for request in e.requests:
-            if request.node != lost.node and lost.start < request.sent < lost.end:
+            inside = request.node != lost.node and lost.start < request.sent < lost.end
+            if inside and request not in overtaken:
                 refused = request.error in ("NOLEADER", "LAGGING") and not request.crowded_out
                 excused = refused and e.timeline.excuses(2, lost.start, request)
                 held = request.received - request.sent > e.settings.lease / 4
