@@ -5,8 +5,10 @@ and a step ages no pin, token or history.
 """
 
 import json
+from datetime import UTC, datetime
 
 import pytest
+import redis
 from harness import varve, wait_until
 from make_release_data import fingerprint
 from release_data import DATA, Release, rows_at
@@ -60,6 +62,17 @@ def test_cluster_keeps_its_past_and_goes_on(release, start_cluster):
     expect_whole_past(node, release)
     new_row = [b"\xff new", fingerprint(b"v" * 5000), version]
     assert rows_at(node, "LATEST") == [*release.rows_at(last), new_row]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=redis.ResponseError, reason="journal/bugs/dates-that-are-not-exact.md"
+)
+@pytest.mark.parametrize("release", ["0.3.0"], indirect=True)
+def test_a_date_from_before_the_upgrade_is_served(release, start_cluster):
+    node = start_cluster(nodes=1, store=release / "store").nodes[0]
+    (first, _), (second, _) = release.expected["commits"][:2]
+    date = datetime.fromtimestamp((first + second) / 2e6, UTC).isoformat()
+    assert rows_at(node, date) == release.rows_at(first)
 
 
 def test_writes_that_no_record_confirms_are_kept(release, start_cluster):
