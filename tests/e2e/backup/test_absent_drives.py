@@ -5,10 +5,12 @@ import threading
 import time
 
 import pytest
-from backup.test_backup_races import BACKUPS, folder, proxy, serve  # noqa: F401
+from backup.test_backup_races import BACKUPS, back_up_directly, folder, proxy, serve  # noqa: F401
 from backups import back_up, timestamps
 from durability.test_drives_in_turn import NOTICE_SECONDS, pool  # noqa: F401
+from durability.test_reports_of_drives import failing_reads_of
 from harness import varve, wait_until
+from release_data import upload
 from s3_proxy import failure, running_proxy
 
 # ruff: noqa: F811
@@ -65,6 +67,27 @@ def test_the_latest_backup_is_restored_while_a_drive_is_away(serve, proxy, tmp_p
         assert "is saved" in back_up(node, BACKUPS, check=False).stderr
     assert restore("--store", tmp_path / "restored").returncode == 0
     assert serve(tmp_path / "restored").digest() == node.digest()
+
+
+def test_a_backup_sweeps_nothing_on_a_doubtful_listing(serve, proxy, folder, tmp_path):
+    node, garbage = serve(), f"blobs/{1:016x}-{7:016x}"
+    proxy.intercept = failing_reads_of("manifests")
+    first = back_up(node, BACKUPS, check=False)
+    assert (first.returncode, "no backup was made" in first.stderr) == (1, True), first
+    back_up_directly(proxy, node)
+    (tmp_path / "extra" / "blobs").mkdir(parents=True)
+    (tmp_path / "extra" / garbage).write_text("no manifest names this")
+    upload(tmp_path / "extra", BACKUPS.removeprefix("s3://"), proxy.direct)
+
+    node.call("PUT", "key", "value")
+    result = back_up(node, BACKUPS, check=False)
+    assert (result.returncode, "is saved, but" in result.stderr) == (1, True), result
+    assert "garbage stays for now: a drive of MinIO's is failing" in result.stderr
+    assert (folder / garbage / "xl.meta").exists()
+    assert restore("--store", tmp_path / "restored").returncode == 0
+    assert serve(tmp_path / "restored").digest() == node.digest()
+    back_up_directly(proxy, node)
+    assert not (folder / garbage / "xl.meta").exists()
 
 
 def test_a_backup_with_no_voucher_must_be_named_while_a_drive_is_away(

@@ -77,32 +77,36 @@ def test_a_slow_first_backup_replaces_no_backup_store(serve, proxy, tmp_path):
     expect_restores(serve, node, tmp_path / "restored")
 
 
-def test_a_backup_that_a_hidden_rival_replaces_does_not_report_success(serve, proxy, tmp_path):
-    """A slow backup's root replaces that of a rival, which could not see its manifest."""
+@pytest.mark.parametrize(
+    ("at_once", "refusal"), [(True, "no backup was made"), (False, "may not count")]
+)
+def test_a_backup_that_a_hidden_rival_replaces_does_not_report_success(
+    serve, proxy, tmp_path, at_once, refusal
+):
+    """A slow backup's root lands after a rival has run, which could not see its manifest. The drive
+    is reported away from the rival's start, or once that has put a table."""
     node = serve()
     command = ("backup", "--node", node.address, "--to", BACKUPS)
     varve(*command)
-
     uploads = []
 
     def hide_manifests(method, path):
-        # Only once it is under way, or the slow one's commit would keep it from starting.
         if method == "PUT" and "/tables/" in path:
             uploads.append(path)
-        if uploads and path.endswith("/storageinfo"):
+        if (at_once or uploads) and path.endswith("/storageinfo"):
             return 200, b'{"Disks": [{"state": "ok"}, {"state": "ok"}, {"state": "offline"}]}'
         return (200, b"<ListBucketResult/>") if "manifests%2F" in path else None
 
     node.call("PUT", "key", "slow")
-    with held(proxy, "PUT", "/roots/", *command), running_proxy() as other:
+    with held(proxy, "PUT", "/roots/", *command) as slow, running_proxy() as other:
         other.store, other.intercept = proxy.store, hide_manifests
         node.call("PUT", "key", "quick")
         quick = varve(*command, check=False)
+    assert (quick.returncode, refusal in quick.stderr) == (1, True), quick
     varve("verify", "--store", BACKUPS)
     varve("restore", "--from", BACKUPS, "--store", tmp_path / "restored")
     restored = serve(tmp_path / "restored").call("GET", "key")
-    assert restored == b"quick" or (restored, quick.returncode) == (b"slow", 1), quick
-    assert "may not count" in quick.stderr
+    assert (restored, slow.returncode) == (b"slow", 0), slow.output
     varve(*command)
     expect_restores(serve, node, tmp_path / "again")
 

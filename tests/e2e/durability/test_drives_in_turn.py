@@ -291,7 +291,8 @@ def test_a_backup_heals_what_a_drive_missed_of_the_last(pool, start_cluster, tmp
     varve(*command)
     with drives.away(0):
         for _ in range(3):
-            assert "is saved, but" in varve(*command, check=False).stderr
+            result = varve(*command, check=False)
+            assert (result.returncode, "is saved, but" in result.stderr) == (1, True), result
         time.sleep(NOTICE_SECONDS)
     written = drives.objects(2, "backups/roots")
 
@@ -301,6 +302,7 @@ def test_a_backup_heals_what_a_drive_missed_of_the_last(pool, start_cluster, tmp
         return wait_for(lambda: written <= drives.objects(0, "backups/roots"), seconds=10)
 
     wait_until(is_healed_by_a_backup, "healing")
+    wait_until(lambda: varve(*command, check=False).returncode == 0, "a backup that counts")
 
 
 @pytest.mark.xfail(raises=TimeoutError, reason="MinIO deletes the last copy as dangling")

@@ -98,20 +98,6 @@ def failing_reads_of(folder):
     return intercept
 
 
-def test_a_backup_sweeps_nothing_on_a_doubtful_listing(proxy, start_cluster, tmp_path):
-    varve("init", "--store", tmp_path / "store")
-    node = start_cluster(1, store=tmp_path / "store").leader()
-    proxy.intercept = failing_reads_of("manifests")
-    command = ("backup", "--node", node.address, "--to", f"s3://{BUCKET}/{uuid.uuid4().hex}")
-    first = varve(*command, check=False)
-    assert (first.returncode, "no backup was made" in first.stderr) == (1, True), first
-    varve(*command, env=proxy.direct)
-    node.call("PUT", "k", "v")
-    result = varve(*command, check=False)
-    assert (result.returncode, "is saved, but" in result.stderr) == (1, True), result
-    assert "garbage stays for now: a drive of MinIO's is failing" in result.stderr
-
-
 def test_no_store_is_made_on_a_doubtful_listing(proxy):
     command = ("init", "--store", f"s3://{BUCKET}/{uuid.uuid4().hex}")
     proxy.intercept = failing_reads_of("probes")

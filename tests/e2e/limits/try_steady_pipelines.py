@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from rig.resp import Failure, frames
@@ -15,7 +16,7 @@ def test_pipelines_of_a_steady_depth_are_only_slowed(proxy, proxied_store, start
     for client in range(clients):
         node.client().mset({f"{client}/{n}": bytes(4096) for n in range(each)})
     cluster.checkpoint()
-    turn, due = threading.Lock(), 0
+    turn, due, seconds = threading.Lock(), 0, []
     end = time.monotonic() + 15
 
     def pace(method, path):
@@ -26,6 +27,7 @@ def test_pipelines_of_a_steady_depth_are_only_slowed(proxy, proxied_store, start
                 due = max(due, now) + 1 / 160
                 wait = due - now
             time.sleep(wait)
+            seconds.append(int(time.monotonic()))
 
     def read(client):
         time.sleep(client / 50)
@@ -41,4 +43,5 @@ def test_pipelines_of_a_steady_depth_are_only_slowed(proxy, proxied_store, start
 
     proxy.intercept = pace
     with ThreadPoolExecutor(clients) as pool:
-        assert [end for end in pool.map(read, range(clients)) if end is not None] == []
+        failures = [end for end in pool.map(read, range(clients)) if end is not None]
+    assert failures == [], f"gets that the store took each second: {[*Counter(seconds).values()]}"
