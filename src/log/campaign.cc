@@ -199,7 +199,12 @@ Task<Result<bool>> Campaign::EndsAt(LogPosition end) {
     co_return !(co_await store_.Get(RecordName(end), {})).ok();
   std::vector<Future<Result<bool>>> looks;
   if (trusts_absence_ || !tailer_.next_is_unreadable()) {
-    looks.push_back(store_.Exists(RecordName(end), Lane::kLog));
+    Future<Result<bool>> look = store_.Exists(RecordName(end), Lane::kLog);
+    // An upload may have locked the record since the tailer asked. Its mark then decides (L12).
+    if (!trusts_absence_ && tailer_.last_latches()) {
+      look = std::move(look).OrAt(Now() + kLockPatience + 2 * pace_.most(), false);
+    }
+    looks.push_back(std::move(look));
   }
   for (int64_t number = end.epoch.number + 1; number < epoch_.number; ++number) {
     looks.push_back(store_.Exists(StartName(cluster_, number), Lane::kLog));

@@ -29,10 +29,7 @@ constexpr Duration kProgressInterval = 2s;
 
 constexpr Duration kLongestPushGap = 1s;
 
-// MinIO holds every request for a record while an upload of it hangs. A read that takes this long
-// may be one of those,
-constexpr Duration kLockPatience = 250ms;
-// and then the next is put off, or they would soon take every connection.
+// The next read of a record that seems locked is put off, or they would soon take every connection.
 constexpr Duration kLockedPause = 3s;
 
 // How many records to ask for, after a poll that read `records` of `bytes` in all.

@@ -18,6 +18,10 @@
 
 namespace varve {
 
+// MinIO holds every request for a record while an upload of it hangs. A read that takes this long
+// may be one of those.
+inline constexpr Duration kLockPatience = 250ms;
+
 // Follows the log from epoch to epoch, from pushes and from the store. It delivers each record
 // once, in order, and only once it is confirmed (L1).
 class Tailer {

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 import shutil
 import threading
 import time
@@ -15,7 +16,51 @@ from small_disk import mounted_tmpfs
 
 def expect_to_lead(node):
     if not wait_for(lambda: node.info()["varve_role"] == "leader", seconds=8):
-        raise TimeoutError("no node leads")
+        raise TimeoutError(f"no node leads:\n{node.log()}")
+
+
+def epoch_in(path):
+    return int(re.search("/(?:log|epochs)/([0-9a-f]{16})", path)[1], 16)
+
+
+class LastUpload:
+    """Gives `fault` every request for the record that a leader dies uploading.
+
+    No copy of that record has reached the store. The next PUT will not do: it may be a second copy
+    of a slow one, and then the record is acknowledged and must be waited for.
+    """
+
+    def __init__(self, proxy, fault):
+        self._fault = fault
+        self._mutex = threading.Lock()
+        self._sent = set()
+        self._wanted = False
+        self._path = None
+        self._last_claim = 0
+        proxy.intercept = self._intercept
+
+    @property
+    def is_contested(self):
+        """Whether a candidate has claimed a later epoch."""
+        return self._last_claim > epoch_in(self._path)
+
+    def kill_its_leader(self, cluster):
+        """Gives the other node."""
+        self._wanted = True
+        line = f"leads epoch {epoch_in(wait_until(lambda: self._path, 'a record'))}\n"
+        [leader] = wait_until(lambda: [node for node in cluster.nodes if line in node.log()])
+        leader.kill()
+        return next(node for node in cluster.nodes if node.running)
+
+    def _intercept(self, method, path):
+        with self._mutex:
+            if method == "PUT" and path.endswith(".claim"):
+                self._last_claim = max(self._last_claim, epoch_in(path))
+            if method == "PUT" and "/log/" in path and path not in self._sent:
+                self._sent.add(path)
+                if self._wanted and not self._path and epoch_in(path) == self._last_claim:
+                    self._path = path
+        return self._fault(method) if path == self._path else None
 
 
 @pytest.fixture
@@ -24,19 +69,10 @@ def stuck_node(proxied_store, proxy, start_cluster):
 
     The proxy gives MinIO's answer, since whether a real one purges the record depends on timing.
     """
-    cluster, cut_short = start_cluster(2, store=proxied_store), []
-    leader, follower = cluster.leader(), cluster.follower()
-    leader.call("PUT", "key", "value")
-
-    def intercept(method, path):
-        if method == "PUT" and "/log/" in path and not cut_short:
-            cut_short.append(path)
-        return failure(503, "SlowDownRead") if path in cut_short else None
-
-    proxy.intercept = intercept
-    wait_until(lambda: cut_short, "a record")
-    leader.kill()
-    return follower
+    upload = LastUpload(proxy, lambda _: failure(503, "SlowDownRead"))
+    cluster = start_cluster(2, store=proxied_store)
+    cluster.leader().call("PUT", "key", "value")
+    return upload.kill_its_leader(cluster)
 
 
 def test_an_acknowledged_record_on_too_few_drives_is_explained_and_awaited(
@@ -84,35 +120,43 @@ def test_a_minio_that_takes_under_a_second_is_served(proxied_store, proxy, start
         proxy.intercept = lambda *_: None
 
 
-@contextlib.contextmanager
-def next_slot_locked(cluster, proxy):
-    """Gives a follower whose leader died while MinIO held the lock on its record."""
-    leader, follower = cluster.leader(), cluster.follower()
-    locked, unlocked = [], threading.Event()
+@pytest.fixture
+def next_slot_locked(proxied_store, proxy, start_cluster):
+    """Enter it for a follower whose leader died while MinIO held the lock on its record.
 
-    def lock_the_next_record(method, path):
-        if method == "PUT" and "/log/" in path and not locked:
-            locked.append(path)
-        if path in locked:
-            unlocked.wait()
+    With `late`, the upload takes the lock only after the follower has claimed the next epoch.
+    """
 
-    proxy.intercept = lock_the_next_record
-    try:
-        wait_until(lambda: locked, "a record")
-        leader.kill()
-        yield follower
-    finally:
-        unlocked.set()
+    @contextlib.contextmanager
+    def locked(late=False):
+        unlocked = threading.Event()
+
+        def lock(method):
+            if method == "PUT" or not late or upload.is_contested:
+                unlocked.wait()
+
+        upload = LastUpload(proxy, lock)
+        try:
+            yield upload.kill_its_leader(start_cluster(2, store=proxied_store))
+        finally:
+            unlocked.set()
+
+    return locked
 
 
-def test_a_locked_slot_is_explained(proxied_store, proxy, start_cluster):
-    with next_slot_locked(start_cluster(2, store=proxied_store), proxy) as follower:
+def test_a_locked_slot_is_explained(next_slot_locked):
+    with next_slot_locked() as follower:
         wait_until(lambda: "MINIO_IDLE_TIMEOUT" in follower.log(), "the advice")
     wait_until(lambda: follower.call("PUT", "key", "value"), "a write")
 
 
-def test_a_locked_slot_does_not_hold_up_a_failover(proxied_store, proxy, start_cluster):
-    with next_slot_locked(start_cluster(2, store=proxied_store), proxy) as follower:
+def test_a_locked_slot_does_not_hold_up_a_failover(next_slot_locked):
+    with next_slot_locked() as follower:
+        expect_to_lead(follower)
+
+
+def test_a_slot_that_is_locked_during_a_campaign_does_not_hold_it_up(next_slot_locked):
+    with next_slot_locked(late=True) as follower:
         expect_to_lead(follower)
 
 
