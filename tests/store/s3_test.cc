@@ -64,6 +64,30 @@ TEST(S3, APolicysDenialIsNotBlamedOnMissingPermissions) {
   EXPECT_THAT(Message(Connect().Create("a", "b")), HasSubstr("x-amz-server-side-encryption"));
 }
 
+Response DeniedByMinio() {
+  Response denied = Response::Failure(403, "AccessDenied");
+  denied.server = "MinIO";
+  return denied;
+}
+
+TEST(S3, UploadThatMinioDeniesByChanceSucceedsAndBlamesNoKey) {
+  const MockS3 server(Script{DeniedByMinio(), DeniedByMinio(), {.server = "MinIO"}});
+  BlockingStore store = Connect();
+  const Status created = store.Wait(store.async().Create("a", Bytes("b"), Lane::kBulk));
+  EXPECT_TRUE(created.ok()) << Message(created);
+  EXPECT_EQ(store.async().TakeRefusal(), Refusal::kNone);
+}
+
+TEST(S3, UploadThatMinioKeepsDenyingBlamesTheKeyAndIsNoOutage) {
+  const MockS3 server(Script{DeniedByMinio()});
+  BlockingStore store = Connect();
+  EXPECT_THAT(Message(store.Wait(store.async().Create("a", Bytes("b"), Lane::kBulk))),
+              HasSubstr("s3:PutObject"));
+  EXPECT_EQ(store.async().TakeRefusal(), Refusal::kKey);
+  EXPECT_FALSE(store.async().outage());
+  EXPECT_EQ(server.requests().size(), 4);
+}
+
 TEST(S3, ManyDeletesLeaveMostOfAmazonsRateToTheLog) {
   const MockS3 server(Script{{200, "<DeleteResult/>"}});
   BlockingStore store = Connect();

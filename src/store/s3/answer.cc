@@ -136,6 +136,10 @@ bool S3Answer::may_mean_full() const {
   return MayBeMinio(server_kind()) && IsOneOf(code, {"SlowDownWrite", "IncompleteBody"});
 }
 
+bool S3Answer::may_mean_lost_directory() const {
+  return MayBeMinio(server_kind()) && code == "AccessDenied";
+}
+
 bool S3Answer::throttled() const { return http.status == 503 || AsksToSlowDown(*this); }
 
 // After such a timeout MinIO keeps the connection open, and answers all else on it with a 499.

@@ -26,6 +26,9 @@ struct S3Answer {
   bool throttled() const;
   // Whether MinIO gives this answer to an upload that fills its drives, among other failures.
   bool may_mean_full() const;
+  // Whether MinIO gives this answer to an upload with a good key, if deletes of its last neighbours
+  // keep removing their directory under it.
+  bool may_mean_lost_directory() const;
   // Whether the connection that it came on is of no more use.
   bool spoils_connection() const;
   Refusal refusal() const;

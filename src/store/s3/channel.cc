@@ -19,6 +19,8 @@ constexpr Duration kLockedAfter = 3s;
 constexpr Duration kWarningInterval = 10s;
 // Uploads wait for the check, and a server that is away can hold it up.
 constexpr Duration kRoomCheckPatience = 500ms;
+// An upload that is denied this often was not denied by chance.
+constexpr int kMostDenials = 4;
 
 }  // namespace
 
@@ -73,13 +75,12 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
   Instant deadline = Now() + tuning_.longest_retrying;
   Backoff backoff(25ms, 1s);
   int failed_uploads = 0;
+  int denials = 0;
   for (int attempt = 1;; ++attempt) {
     const Duration asked_at = StoreClock::Uptime();
     S3Answer answer = co_await Attempt(request);
     answer.resent = answer.resent || attempt > 1;
-    if (options_.clock != nullptr && answer.http.date != Timestamp{}) {
-      options_.clock->Set(asked_at, answer.http.date);
-    }
+    NoteDate(asked_at, answer);
     // A single one may only have been cut short.
     if (request.method == "PUT" && answer.may_mean_full() && ++failed_uploads > 1) {
       answer.drives_lack_room = co_await AskWhetherDrivesLackRoom();
@@ -87,19 +88,26 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
     failing_ = answer.passing();
     if (answer.server_kind() != ServerKind::kOther) server_kind_ = answer.server_kind();
     expiry_.Note(request.key, answer.http.expiration, Now());
-    if (answer.refusal() > refusal_) refusal_ = answer.refusal();
     if (answer.throttled() && attempt == 1 && options_.yields) window_.RecordThrottled(Now());
     // A paced upload is slow on purpose, so its first attempt does not count against the deadline.
     if (request.pace && attempt == 1) deadline = Now() + tuning_.longest_retrying;
-    // A signature is good for 15 minutes, and a node's clock may be further out than that.
-    if (answer.code == "RequestTimeTooSkewed" && answer.http.date != Timestamp{}) {
-      clock_error_ = answer.http.date - loop_.WallTime();
-    }
     const bool last = request.once || attempt == options_.bounds.attempts || Now() > deadline;
-    if (!answer.passing() || last) co_return answer;
+    const bool may_be_chance =
+        request.method == "PUT" && answer.may_mean_lost_directory() && ++denials < kMostDenials;
+    if (last || !(answer.passing() || may_be_chance)) {
+      if (answer.refusal() > refusal_) refusal_ = answer.refusal();
+      co_return answer;
+    }
     retries.Add();
     co_await backoff.Wait();
   }
+}
+
+void S3Channel::NoteDate(Duration asked_at, const S3Answer& answer) {
+  if (answer.http.date == Timestamp{}) return;
+  if (options_.clock != nullptr) options_.clock->Set(asked_at, answer.http.date);
+  // A signature is good for 15 minutes, and a node's clock may be further out than that.
+  if (answer.code == "RequestTimeTooSkewed") clock_error_ = answer.http.date - loop_.WallTime();
 }
 
 Task<bool> S3Channel::AskWhetherDrivesLackRoom() {

@@ -72,6 +72,7 @@ class S3Channel {
 
   void LetWaitersIn();
   Task<S3Answer> Retry(const S3Request& request);
+  void NoteDate(Duration asked_at, const S3Answer& answer);
   Task<bool> AskWhetherDrivesLackRoom();
   Task<S3Answer> Attempt(const S3Request& request);
   Task<> SendCopy(const S3Request& request, Race& race);
