@@ -164,7 +164,8 @@ Task<> NodeProcess::KeepNote(bool checked) {
   protocol_.Call([this] { node_->Inform(std::bind_front(&ConfirmedNote::Note, &*note_)); });
 }
 
-void NodeProcess::WatchLog(ClusterId cluster) {
+void NodeProcess::WatchWrites(ClusterId cluster) {
+  watches_.Spawn(owned_store_->failed_creates().KeepProbing(*owned_store_));
   watches_.Spawn(WalkLog(
       *owned_store_, cluster, [this] { return LastLedBy(*node_); },
       [this] { protocol_.Post([this] { node_->AskForCheckpoint(); }); }));
@@ -245,6 +246,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   });
   ServerOptions server = options_.server;
   server.cut_off_from_store = [this] { return reach_.cut_off(); };
+  server.refused_folders = [this] { return owned_store_->failed_creates().refused(); };
   CO_ASSIGN_OR_RETURN(server.origin, co_await OutwaitMisses<std::optional<Origin>>(*store_, [&] {
                         return LoadOrigin(*store_, identity.id);
                       }));
@@ -263,7 +265,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   watches_.Spawn(
       WatchOldPeers(*owned_store_, *old_peers, [this] { return node_->view()->leading; }));
   watches_.Spawn(reach_.Watch(*owned_store_, *node_));
-  WatchLog(identity.id);
+  WatchWrites(identity.id);
   co_await AwaitReplay(*node_);
 
   // Until now clients were refused, and so went elsewhere. A write that had waited at the port for

@@ -59,7 +59,7 @@ class NodeProcess {
   Task<OldPeers*> OpenTransport(Identity identity, std::unique_ptr<Listener> listener);
   Task<Status> CheckNote();
   Task<> KeepNote(bool checked);
-  void WatchLog(ClusterId cluster);
+  void WatchWrites(ClusterId cluster);
 
   const ServeOptions options_;
   const std::string environment_stamp_;

@@ -32,10 +32,13 @@ NodeReport ReportOf(const client::NodeEntry& node, const std::string& cluster_id
           /*impostor=*/true};
 }
 
-void DiagnoseReads(const NodeReport& node, std::vector<std::string>& problems) {
+void DiagnoseNode(const NodeReport& node, std::vector<std::string>& problems) {
   if (node.lagging()) problems.push_back(node.name + " is lagging");
   if (node.info->Text("varve_store") == "unreachable") {
     problems.push_back(node.name + " cannot read the store");
+  }
+  if (const std::string folders = node.info->Text("varve_store_refuses"); !folders.empty()) {
+    problems.push_back(fmt::format("{} cannot write to {} in the store", node.name, folders));
   }
 }
 
@@ -54,7 +57,7 @@ void Diagnose(ClusterReport& report) {
                         : node.name + " does not answer");
       continue;
     }
-    DiagnoseReads(node, report.problems);
+    DiagnoseNode(node, report.problems);
     if (node.info->Text("varve_role") == "leader") ++leaders;
     if (awaited.empty()) awaited = node.info->Text("varve_awaited_nodes");
     if (!node.lagging()) store_states.insert(node.info->Text("varve_store"));

@@ -66,6 +66,7 @@ class OwnedStore::Claim {
   }
 
   bool lost() const { return owner_ != Owner::kThis; }
+  FailedCreates& failed_creates() { return failed_creates_; }
 
   Task<> AwaitTakingBack() const {
     const Instant deadline = Now() + kTakeBackPatience;
@@ -89,6 +90,7 @@ class OwnedStore::Claim {
     const std::optional<LogPosition> record = ParseRecordName(name);
     const std::vector<LogPosition> earlier =
         record ? self->chain_.OnSend(*record) : std::vector<LogPosition>();
+    const size_t size = bytes.size();
     const Future<Status> creation = once ? self->store_.CreateOnce(name, std::move(bytes))
                                          : self->store_.Create(name, std::move(bytes), lane);
     Status owned = kOk;
@@ -111,6 +113,7 @@ class OwnedStore::Claim {
     if (owned.ok() && (check_after || answered_at >= checked_at + kSuspectDelay)) {
       owned = co_await self->Check(quick_lane);
     }
+    if (owned.ok()) self->failed_creates_.Note(name, size, sent_at, answered_at, created);
     if (owned.ok()) owned = co_await AllOf(std::move(looks));
     const Owner owner = self->owner_;
     // In a store that was rolled back, a record would lie beyond a gap, where no node could pass.
@@ -253,6 +256,7 @@ class OwnedStore::Claim {
   std::mutex mutex_;
   Noted noted_;
   RecordChain chain_;
+  FailedCreates failed_creates_;
 };
 
 OwnedStore::OwnedStore(Store& store, std::string_view id_name, ClusterId id)
@@ -264,11 +268,14 @@ void OwnedStore::Suspect(LogPosition position) { claim_->Suspect(position); }
 
 Task<Status> OwnedStore::Check() { return claim_->Check(Lane::kLog); }
 
+const FailedCreates& OwnedStore::failed_creates() const { return claim_->failed_creates(); }
+
 Task<Error> OwnedStore::AwaitLoss() {
   for (Instant warn_at = kLongAgo;; co_await Sleep(kWatchInterval)) {
     if (answers()) answers_until_ = Now() + kStaleAfter;
     const Status owned = co_await Check();
     answers_until_ = owned.ok() ? Instant::max() : kLongAgo;
+    if (!owned.ok()) claim_->failed_creates().Forget();
     if (owned.Is(ErrorCode::kUnavailable) && !outage() && Now() >= warn_at) {
       warn_at = Now() + kWarningInterval;
       spdlog::warn("this node writes nothing to the store for now: {}", owned.error().message);

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/task.h"
+#include "custody/failed_creates.h"
 #include "log/record.h"
 #include "store/store.h"
 
@@ -38,6 +39,8 @@ class OwnedStore : public Store {
   Task<Error> AwaitLoss();
   // False while AwaitLoss's last reading has failed or hangs. Any thread may call.
   bool answers() const { return Now() < answers_until_.load(); }
+  // Of the creates beside which the id could be read.
+  const FailedCreates& failed_creates() const;
 
   Future<Status> Create(std::string name, Bytes bytes, Lane lane) override;
   Future<Status> CreateInSteps(std::string name, Bytes bytes, Lane lane,

@@ -18,8 +18,9 @@ struct ServerOptions {
   size_t buffer_bytes = 1 * kGiB;
   // For INFO, from which `varve backup` learns that this cluster may take over a backup store.
   std::optional<Origin> origin;
-  // For INFO. Any thread may call it.
+  // For INFO. Any thread may call them.
   std::function<bool()> cut_off_from_store = [] { return false; };
+  std::function<std::string()> refused_folders = [] { return std::string(); };
 };
 
 }  // namespace varve

@@ -160,6 +160,8 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   varve.Add("varve_ingest_bytes", view->ingest_bytes(), "Memory held by ingest");
   varve.Add("varve_store", StoreState(service, *view),
             "Whether the store answers and takes writes");
+  varve.Add("varve_store_refuses", service.options.refused_folders(),
+            "The store's folders in which this node's writes keep failing");
   AddBudget(node.allowance(), varve);
   AddPins(*view, varve);
 }
