@@ -119,7 +119,8 @@ Task<Result<Identity>> NodeProcess::CheckStore(HiddenStoreGuard& guard) {
   const bool has_served = ConfirmedNote::IsIn(options_.cache.directory);
   Result<Identity> identity = co_await ReadIdentity(*store_);
   const bool outwaits_misses = has_served && AbsenceIn(*store_) == Absence::kReported;
-  if (identity.Is(ErrorCode::kNotFound)) {
+  const bool missed = identity.Is(ErrorCode::kNotFound);
+  if (missed) {
     if (outwaits_misses) co_return identity;
     identity = co_await LoadIdentity(*store_);
   }
@@ -130,13 +131,20 @@ Task<Result<Identity>> NodeProcess::CheckStore(HiddenStoreGuard& guard) {
     co_return co_await guard.Judge(empty);
   }
   if (identity.Is(ErrorCode::kInvalid) && co_await IsHalfMadeOrEmptied(*store_)) {
-    co_return Error{ErrorCode::kUnavailable, identity.error().message};
+    const Error partial{ErrorCode::kUnavailable, identity.error().message};
+    co_return co_await guard.Judge(partial, kBucketPatience);
   }
   if (identity.Is(ErrorCode::kUnavailable)) {
-    co_return co_await JudgeRefusal(identity.error(), has_served, guard);
+    const Error error = co_await JudgeRefusal(identity.error(), has_served, guard);
+    if (!missed || error.code != ErrorCode::kUnavailable || store_->outage()) co_return error;
+    co_return co_await guard.Judge(error, kBucketPatience);
   }
   CO_RETURN_IF_ERROR(identity);
   Status tried = outwaits_misses ? kOk : co_await AwaitFirstRoot(*store_);
+  if (tried.Is(ErrorCode::kNotFound)) {
+    const Error rootless{ErrorCode::kUnavailable, tried.error().message};
+    co_return co_await guard.Judge(rootless);
+  }
   if (tried.ok()) tried = co_await TryOutClusterStore(*store_);
   tried_out_ = tried.ok();
   if (tried.Is(ErrorCode::kUnavailable)) {

@@ -17,12 +17,13 @@
 namespace varve {
 
 // A cluster has no root until the command that makes it has finished, which for `init` is soon.
+// Fails with kNotFound if none comes.
 inline Task<Status> AwaitFirstRoot(Store& store) {
   for (const Instant deadline = Now() + 3s;; co_await Sleep(100ms)) {
     CO_ASSIGN_OR_RETURN(const auto roots, co_await store.List(std::string(kRootPrefix), "", {}));
     if (!roots.empty()) co_return kOk;
     if (Now() < deadline) continue;
-    co_return MakeError(ErrorCode::kUnavailable,
+    co_return MakeError(ErrorCode::kNotFound,
                         "the store has no root: `varve restore` or `varve init` is still running "
                         "or did not finish, or the store has lost its roots");
   }
