@@ -31,6 +31,7 @@ constexpr size_t kCompressors = 4;
 // For about a second after it has lost drives, MinIO says that it has no such bucket.
 constexpr Duration kBucketPatience = 3s;
 constexpr Duration kDrainPatience = 5s;
+constexpr Duration kShortestDrain = 2s;
 constexpr Duration kStuckAfter = 5s;
 constexpr Duration kCaughtUpLag = 1s;
 constexpr Duration kReplayStall = 1s;
@@ -294,8 +295,11 @@ Task<> NodeProcess::Drain() {
     return member.may_lead && member.name != options_.name;
   });
   if (alone) co_await server_->Drain(kDrainPatience);
+  const Instant began = Now();
   co_await RunOn(protocol_, [this] { return RetireNode(*node_); });
-  if (!alone) co_await server_->Drain(kDrainPatience);
+  // The wait for a successor counts, unless a pause has left too little time to answer clients.
+  const Duration left = std::max(kDrainPatience - Elapsed(began, Now()), kShortestDrain);
+  if (!alone) co_await server_->Drain(left);
 }
 
 Task<> NodeProcess::Stop() {
