@@ -21,7 +21,7 @@ Cost: such a call is given up after `timeout`, like any write, and raises 3 s af
 At first, one refusal by a node of 0.3.0 dropped the deadline for the rest of the call. A model-made test of this fix made such a copy land late at an upgraded node. Now only the node that refused gets one.
 
 **A caller's own deadline.** At first it took the wrapper's place, so such a write could land until then, after the call. To outwait it could take hours. A commit now carries both. The earlier one makes it late,
-and its token is kept by the caller's. The second is an optional field, which a leader of 0.3.0 ignores.
+and its token is kept by the caller's. The second is an optional field, so [a leader of 0.3.0](old-leader-ignores-deadlines.md) needs more.
 
 **Tests.** `tests/e2e/writes/test_wrapped_deadlines.py`. One compares the client's list of changes with the server's. `test_the_earlier_of_two_deadlines_counts` and
 `Token.IsKeptByTheWritesDeadlineThoughItsCopyHadAnEarlierOne` show the two deadlines.

@@ -44,6 +44,7 @@ class TcpLink final : public Link, private Stream::Handler {
   void Flush() override;
   size_t queued_bytes() const override;
   bool backed_up() const override { return stream_ && stream_->backed_up(); }
+  bool peer_is_old() const override { return version_ < kVersionWithPassword; }
 
   // For an accepted link, inside its verdict: takes it off its loop. Once that call has returned,
   // Join puts it on the current one.

@@ -86,6 +86,17 @@ TEST_F(TransportTest, TheStoresSecretAloneGetsNoLinkToANodeWithAPassword) {
   EXPECT_EQ(accepted_.link, nullptr);
 }
 
+TEST_F(TransportTest, ALinkTellsAnOldPeerFromANewOne) {
+  Serve(security_);
+  for (const PeerVersions versions : {PeerVersions{6, 6}, OwnPeerVersions()}) {
+    accepted_.messages.clear();
+    Dial({.secret = security_.secret, .patience = 10min, .versions = versions});
+    dialled_.link->Send(Bytes::Copy("hello"));
+    ASSERT_TRUE(RunUntil([&] { return accepted_.messages.size() == 1; }));
+    EXPECT_EQ(accepted_.link->peer_is_old(), versions.newest == 6);
+  }
+}
+
 TEST_F(TransportTest, AnOldPeersLinkEndsWithItsWelcome) {
   const PeerSecurity own{.secret = security_.secret, .patience = 10min, .password = "sesame"};
   own.old_peers->welcome = OldPeers::Welcome::kEnding;

@@ -251,7 +251,10 @@ void Interpreter::BeginWrite(const CommandSpec& spec, Request& request) {
   Result<Write> write = std::get<Planner>(spec.handler)(request);
   if (write.ok()) {
     Commit& commit = write->commit;
-    (commit.not_after ? commit.copy_not_after : commit.not_after) = request.not_after();
+    // Only a token has any use for the later of two deadlines.
+    NotAfter& deadline =
+        commit.not_after && !commit.token.empty() ? commit.copy_not_after : commit.not_after;
+    deadline = Earlier(deadline, request.not_after());
     AddWrite(spec, request, std::move(commit), write->answer, request.bytes());
   } else {
     AddWrite(spec, request, write.error(), Answer::kTimestamp, request.bytes());
