@@ -54,27 +54,41 @@ size_t NodeList::BestAfter(size_t node) const {
   return best;
 }
 
-Task<Result<std::vector<NodeEntry>>> NodeList::Ask(size_t node, Duration timeout) {
+Task<Result<NodeList::Answer>> NodeList::Question(std::string address, bool referred,
+                                                  Duration timeout,
+                                                  std::optional<std::string>& referral) {
   // A connection of its own waits behind no page, and keeps none of the node's places for long.
   Credentials any_cluster = credentials_;
   any_cluster.cluster_id.clear();
-  Connection connection(address(node), std::move(any_cluster));
+  if (referred) any_cluster.advertised.insert(address);
+  Connection connection(address, std::move(any_cluster));
   const Future<Result<Bytes>> about = connection.Call({"INFO", "varve"}, timeout);
   const Result<Bytes> listed = co_await connection.Call({"NODES"}, timeout);
-  nodes_[node].health = Health::kSilent;
-  if (const auto& referral = connection.referral()) LearnAdvertised(*referral);
+  referral = connection.referral();
   CO_ASSIGN_OR_RETURN(const Bytes text, co_await about);
   CO_RETURN_IF_ERROR(listed);
   CO_ASSIGN_OR_RETURN(const Info info, ParseInfo(text.view()));
   if (credentials_.cluster_id.empty()) credentials_.cluster_id = info.cluster_id();
   if (info.cluster_id() != credentials_.cluster_id) {
-    co_return MakeError(ErrorCode::kInvalid, "{} belongs to another cluster than {}", address(node),
+    co_return MakeError(ErrorCode::kInvalid, "{} belongs to another cluster than {}", address,
                         credentials_.cluster_id);
   }
   CO_ASSIGN_OR_RETURN(std::vector<NodeEntry> members, ParseNodes(listed->view()));
-  nodes_[node].health = info.lagging() ? Health::kLagging : Health::kFresh;
+  if (referred) LearnAdvertised(address);
   for (const NodeEntry& member : members) LearnAdvertised(member.address);
-  co_return members;
+  co_return Answer{info.lagging() ? Health::kLagging : Health::kFresh, std::move(members)};
+}
+
+Task<Result<std::vector<NodeEntry>>> NodeList::Ask(size_t node, Duration timeout) {
+  std::optional<std::string> referral;
+  Result<Answer> answer = co_await Question(address(node), /*referred=*/false, timeout, referral);
+  nodes_[node].health = answer.ok() ? answer->health : Health::kSilent;
+  // A referral proves only the password, which another cluster may share.
+  if (referral && !credentials_.advertised.contains(*referral)) {
+    std::ignore = co_await Question(*referral, /*referred=*/true, timeout, referral);
+  }
+  CO_RETURN_IF_ERROR(answer);
+  co_return std::move(answer->members);
 }
 
 Task<> NodeList::AskAll() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,10 +38,19 @@ class NodeList {
     Health health = Health::kFresh;
   };
 
+  struct Answer {
+    Health health;
+    std::vector<NodeEntry> members;
+  };
+
   void Learn(const std::string& address);
   void LearnAdvertised(const std::string& address);
   size_t BestAfter(size_t node) const;
-  // Notes the node's health, and learns the nodes that it lists.
+  // If the node is of this cluster, learns the nodes that it lists, and a `referred` address too.
+  // Sets `referral` if it proves that it advertises another address.
+  Task<Result<Answer>> Question(std::string address, bool referred, Duration timeout,
+                                std::optional<std::string>& referral);
+  // Notes the node's health, and follows its referral.
   Task<Result<std::vector<NodeEntry>>> Ask(size_t node, Duration timeout);
   Task<> AskAll();
   // Waits until all nodes have been asked lately.

@@ -121,6 +121,51 @@ def test_a_running_tool_follows_a_node_that_advertises_another_name(start_cluste
     assert wait_until(lambda: node.call("GET", "second")) == b"2"
 
 
+@pytest.fixture
+def namesakes(start_cluster, password_file):
+    """The only nodes of two clusters that have one password."""
+    options = {"password_file": password_file, "client_options": {"password": PASSWORD}}
+    return [start_cluster(1, **options).nodes[0] for _ in range(2)]
+
+
+def test_a_tool_outlasts_an_outage_in_which_another_cluster_refers_it(namesakes, password_file):
+    own, other = namesakes
+
+    def questions():
+        return other.client().info("commandstats").get("cmdstat_nodes", {}).get("calls", 0)
+
+    command = [BINARY, "import", "-q", "--node", own.address, "--password-file", password_file]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as tool:
+        tool.stdin.write(b'{"key": "first", "value": "1"}\n')
+        tool.stdin.flush()
+        wait_until(lambda: own.call("GET", "first"), "the first row")
+        own.stop()
+        before = questions()
+        with delayed((LOOPBACK, own.port), (LOOPBACK, other.port), lambda: 0):
+            tool.stdin.write(b'{"key": "second", "value": "2"}\n')
+            tool.stdin.flush()
+            wait_until(lambda: tool.poll() or questions() >= before + 3, "it to follow referrals")
+        own.start()
+        complaint = tool.communicate()[1]
+    assert tool.returncode == 0, complaint
+    assert wait_until(lambda: own.call("GET", "second")) == b"2"
+    assert wait_until(lambda: other.call("DIGEST", "LATEST"))[1] == 0
+
+
+def test_a_client_passes_over_another_cluster_that_refers_it(namesakes):
+    own, other = namesakes
+    with varve.connect(own.address, password=PASSWORD, patience=0) as db:
+        own.stop()
+        with delayed((LOOPBACK, own.port), (LOOPBACK, other.port), lambda: 0):
+            with pytest.raises(varve.UnavailableError, match="not the node that advertises"):
+                db.put("k", "v")
+            with pytest.raises(varve.UnreachableError, match="another cluster"):
+                db.put("k", "v")
+        own.start()
+        assert db.now() > 0
+    assert wait_until(lambda: other.call("DIGEST", "LATEST"))[1] == 0
+
+
 @pytest.mark.parametrize("forged", ["nothing", "password", "address", "challenge", "proof"])
 def test_a_tool_follows_only_a_true_referral_and_gives_a_stranger_there_nothing(
     start_cluster, password_file, free_port, forged
