@@ -44,8 +44,8 @@ The closing fence is now skipped under `--decoration keep` too. Otherwise it wou
 One wider rule, such as "a key with a blank or with no letter or digit", would have caught most of these, and stopped at `New York` or `€`.
 
 **What cannot be known.** `id,Indonesian` under `id,name` is, byte for byte, both a row and the header of another table, so it
-stops. The same is true of `ID,Indonesia`, and of any other row. The line was drawn at the exact name, and
-[later](import-stores-words-as-keys.md) at that name in any case. In a file of one column, free text such as `See below` can be a key.
+stops. The same is true of `ID,Indonesia`, and of any other row. The line is drawn at the exact name, unless
+[there is another sign](import-stores-words-as-keys.md). In a file of one column, free text such as `See below` can be a key.
 
 **Other ways to save a file.** Three samples were saved in 131 ways. None lost a row or gained one. Each gave the clean result, the
 cells and columns as typed, or a message with its line.

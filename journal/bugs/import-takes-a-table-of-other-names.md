@@ -10,6 +10,6 @@ Cost: a real row that looks so takes `--headers keep`
 
 **Cause.** A header needed a name in common with the first, or both a gap above and a rule below.
 
-**Fix.** The import stops at a row with no number below a gap, if it has the first key with no digit, and that is one word. Without that last condition it stopped at real rows of a double-spaced table. In a Markdown table it stops at any row above a rule.
+**Fix.** The import stops at a row with no number below a gap, if it has the first key with no digit, and that is one word. Without that last condition it stopped at real rows of a double-spaced table. In a Markdown table it stops at a row above a rule. Both signs [fit some plain rows too](import-stops-at-plain-rows.md), and there it stops only before a row would be replaced.
 
 **Tests.** `test_a_faint_header_is_neither_stored_nor_skipped` and `test_a_line_that_may_not_be_data_is_for_the_user_to_settle`.

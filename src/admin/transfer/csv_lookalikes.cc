@@ -59,6 +59,8 @@ bool HasLetter(std::string_view text) { return std::ranges::any_of(text, absl::a
 
 bool HasDigit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
 
+bool HasCapital(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isupper); }
+
 bool IsInName(char byte) { return absl::ascii_isalpha(byte) || byte == '_'; }
 
 bool IsNumber(std::string_view text) {
@@ -113,21 +115,29 @@ bool LooksLikeHeader(Cells cells, Cells names, size_t key_index, const std::stri
   return names.size() > 1 && std::ranges::is_permutation(cells, names, SameName);
 }
 
-bool HintsAtHeader(Cells cells, Cells names, size_t key_index, const KeyStyles& keys,
-                   bool starts_block) {
-  if (key_index >= cells.size()) return false;
-  if (SameName(cells[key_index], names[key_index])) return true;
-  const bool opens_with_words = starts_block && std::ranges::none_of(cells, IsNumber);
-  if (keys.IsFirstWord(cells[key_index])) {
-    const std::string& key = cells[key_index];
-    if (opens_with_words && HasLetter(key) && std::ranges::all_of(key, IsInName)) return true;
-    return std::ranges::any_of(cells, [&](const std::string& cell) {
-      return !cell.empty() && std::ranges::any_of(names, std::bind_front(SameName, cell));
-    });
+Sign HintsAtHeader(Cells cells, Cells names, size_t key_index, const KeyStyles& keys, Above above) {
+  if (key_index >= cells.size()) return Sign::kNone;
+  const std::string& key = cells[key_index];
+  const auto is_name = [&](const std::string& cell) {
+    return !cell.empty() && std::ranges::any_of(names, std::bind_front(SameName, cell));
+  };
+  const auto names_key = std::bind_front(SameName, std::cref(names[key_index]));
+  if (names_key(key)) {
+    const bool clear =
+        keys.StandsOut(key) || above == Above::kGap || std::ranges::count_if(cells, is_name) > 1;
+    return clear ? Sign::kClear : Sign::kFaint;
   }
-  return opens_with_words && std::ranges::any_of(cells, [&](const std::string& cell) {
-           return &cell != &cells[key_index] && SameName(cell, names[key_index]);
-         });
+  const bool first_word = keys.IsFirstWord(key);
+  if (first_word && std::ranges::any_of(cells, is_name)) return Sign::kClear;
+  if (above == Above::kRow || std::ranges::any_of(cells, IsNumber)) return Sign::kNone;
+  if (first_word && HasLetter(key) && std::ranges::all_of(key, IsInName)) {
+    return keys.numbered() ? Sign::kClear : Sign::kFaint;
+  }
+  return std::ranges::any_of(cells, names_key) ? Sign::kClear : Sign::kNone;
+}
+
+bool IsWrittenLikeHeader(Cells cells, size_t key_index) {
+  return !HasDigit(cells[key_index]) && std::ranges::none_of(cells, IsNumber);
 }
 
 bool LooksLikeTotals(Cells cells, size_t key_index) {
@@ -177,6 +187,16 @@ bool KeyStyles::RulesOut(std::string_view words) const {
 void KeyStyles::Add(std::string_view key) {
   empty_ = false;
   all_have_digits_ &= HasDigit(key);
+  any_has_capital_ |= HasCapital(key);
+  if (numbered_ || !all_have_digits_) return;
+  const std::string_view stem = key.substr(0, key.find_last_not_of("0123456789") + 1);
+  numbered_ =
+      stem == last_stem_ || HasDigit(stem) || std::ranges::none_of(stem, absl::ascii_islower);
+  last_stem_ = stem;
+}
+
+bool KeyStyles::StandsOut(std::string_view text) const {
+  return IsFirstWord(text) || (!empty_ && !any_has_capital_ && HasCapital(text));
 }
 
 bool KeyStyles::IsFirstWord(std::string_view key) const {

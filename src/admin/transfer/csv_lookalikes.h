@@ -49,23 +49,41 @@ class KeyStyles {
 
   // Whether it has no digit, though every key has one.
   bool IsFirstWord(std::string_view key) const;
+  // Whether they are numbers, codes or a series, and not just names with digits, as "bob42" is.
+  bool numbered() const { return numbered_; }
+  // Whether the text lacks the digit that every key has, or has the capital that none has.
+  bool StandsOut(std::string_view text) const;
   // Whether several words, alone on their line, are too unlike the keys to pass for one.
   bool RulesOut(std::string_view words) const;
 
  private:
   bool empty_ = true;
   bool all_have_digits_ = true;
+  bool any_has_capital_ = false;
+  bool numbered_ = false;
+  std::string last_stem_;  // Of the last key, without the digits at its end.
 };
 
 // Weaker signs than those above, for which no record is skipped.
 
-// Whether the record may be a header. Any of these will do:
-// - Its key is the key column's name, in any case.
+// A faint sign fits many a row of data too, so it counts only if a later row repeats a key.
+enum class Sign : uint8_t { kNone, kFaint, kClear };
+
+// What is directly above a record. A gap is usual if the row before had one too.
+enum class Above : uint8_t { kRow, kHeader, kGap, kUsualGap };
+
+// Whether the record may be a header. These are clear signs:
 // - It has the first key that is a word, and some column's name.
-// - It starts a block of rows and holds no number, and either names the key column in another
-//   cell, or has the first key that is a word, spelled only with letters and underscores.
-bool HintsAtHeader(Cells cells, Cells names, size_t key_index, const KeyStyles& keys,
-                   bool starts_block);
+// - It is below no row, holds no number, and names the key column in another cell.
+// These are at least faint:
+// - Its key is the key column's name in another case. That is clear if the key stands out, the
+//   record names another column too, or it is below an unusual gap.
+// - It is below no row, holds no number, and has the first key that is a word, spelled only with
+//   letters and underscores. That is clear if the keys are numbered.
+Sign HintsAtHeader(Cells cells, Cells names, size_t key_index, const KeyStyles& keys, Above above);
+
+// Whether a row of a Markdown table is written as a header would be, and not as data with numbers.
+bool IsWrittenLikeHeader(Cells cells, size_t key_index);
 
 // Whether its first cell is a label of totals, or the first key that is a word has "total" in it.
 bool HintsAtTotals(Cells cells, size_t key_index, const KeyStyles& keys);

@@ -36,6 +36,12 @@ CsvParser::CsvParser(const CsvOptions& options)
       decoration_{"decoration", options.decoration} {}
 
 Status CsvParser::Parse(std::string_view text, uint64_t line, FileRows& rows) {
+  Status fed = Feed(text, line, rows);
+  if (!fed.ok()) ReleaseHeldRow(rows);
+  return fed;
+}
+
+Status CsvParser::Feed(std::string_view text, uint64_t line, FileRows& rows) {
   if (splitter_ != nullptr) return ParseRow(text, line, rows);
   ASSIGN_OR_RETURN(std::optional<CsvHeader> header, finder_.Feed(text, line));
   if (!header) return kOk;
@@ -47,12 +53,13 @@ bool CsvParser::within_row() const {
 }
 
 Status CsvParser::Finish(FileRows& rows) {
+  Status begun = kOk;
   if (splitter_ == nullptr) {
     ASSIGN_OR_RETURN(CsvHeader header, finder_.Finish());
-    RETURN_IF_ERROR(Begin(std::move(header), rows));
+    begun = Begin(std::move(header), rows);
   }
-  RETURN_IF_ERROR(ReleaseHeldRow("", rows));
-  return splitter_->Finish();
+  ReleaseHeldRow(rows);
+  return begun.ok() ? splitter_->Finish() : begun;
 }
 
 std::vector<std::string> CsvParser::Notes() const {
@@ -96,20 +103,32 @@ Error CsvParser::MayBeHeader(uint64_t line) const {
                  header_.line, line);
 }
 
-Status CsvParser::ReleaseHeldRow(std::string_view next_line, FileRows& rows) {
-  std::optional<FileRow> row = std::exchange(held_row_, {});
-  if (!row) return kOk;
+Status CsvParser::LookBelowHeldRow(std::string_view next_line, FileRows& rows) {
+  if (!held_ || held_->has_rule) return kOk;
   std::string strokes(next_line);
   std::erase(strokes, header_.delimiter);
   if (strokes.find_first_of("-=") != std::string::npos && LooksLikeRule({&strokes, 1})) {
-    return MayBeHeader(row->line);
+    switch (held_->rule) {
+      case HeldRow::Rule::kHeader:
+        return RefuseHeldRow();
+      case HeldRow::Rule::kHeaderOrEnd:
+        held_->has_rule = true;
+        return kOk;
+      case HeldRow::Rule::kFaintSign:
+        doubt_.Raise(held_->row.line);
+    }
   }
-  rows.push_back(*std::move(row));
+  ReleaseHeldRow(rows);
   return kOk;
 }
 
+void CsvParser::ReleaseHeldRow(FileRows& rows) {
+  if (held_) rows.push_back(std::move(held_->row));
+  held_.reset();
+}
+
 Status CsvParser::ParseRow(std::string_view text, uint64_t line, FileRows& rows) {
-  RETURN_IF_ERROR(ReleaseHeldRow(text, rows));
+  RETURN_IF_ERROR(LookBelowHeldRow(text, rows));
   if (printed_ && !splitter_->open()) {
     ASSIGN_OR_RETURN(const std::vector<std::string> cells, printed_->Split(text, line));
     if (!cells.empty()) return TakeRecord(cells, line, /*barred=*/true, rows);
@@ -141,25 +160,35 @@ Status CsvParser::TakeRecord(Cells cells, uint64_t line, bool barred, FileRows& 
     const Cells filled = WithoutEmptyEnd(cells);
     const bool first_rule = gap_ == Gap::kNone && !filled.empty() && LooksLikeRule(filled);
     gap_ = first_rule ? Gap::kOneRule : Gap::kWide;
-    if (std::ranges::equal(filled, header_.names, SameName)) gap_ = Gap::kNone;
+    if (std::ranges::equal(filled, header_.names, SameName)) {
+      gap_ = Gap::kNone;
+      ReleaseHeldRow(rows);
+    }
     return kOk;
   }
-  const Gap gap = std::exchange(gap_, Gap::kNone);
-  const bool set_apart =
-      gap == Gap::kWide || (gap == Gap::kNone && printed_ && printed_->rules_only_headers());
+  if (held_) return RefuseHeldRow();
+  last_gap_ = std::exchange(gap_, Gap::kNone);
+  const bool set_apart = last_gap_ == Gap::kWide ||
+                         (last_gap_ == Gap::kNone && printed_ && printed_->rules_only_headers());
   const bool may_head_table = set_apart && !keys_.empty() && headers_.choice != Choice::kKeep &&
                               decoration_.choice != Choice::kKeep;
   ASSIGN_OR_RETURN(FileRow row, MakeRow(cells, line));
+  const bool stands_out = keys_.numbered() && keys_.IsFirstWord(row.key);
   RETURN_IF_ERROR(NoteKey(row));
-  if (may_head_table) {
-    held_row_ = std::move(row);
-  } else {
+  if (!may_head_table) {
     rows.push_back(std::move(row));
+  } else if (last_gap_ == Gap::kWide || stands_out) {
+    held_ = {std::move(row), HeldRow::Rule::kHeader};
+  } else if (IsWrittenLikeHeader(cells, header_.key_index)) {
+    held_ = {std::move(row), HeldRow::Rule::kHeaderOrEnd};
+  } else {
+    held_ = {std::move(row), HeldRow::Rule::kFaintSign};
   }
   return kOk;
 }
 
 Status CsvParser::NoteKey(const FileRow& row) {
+  RETURN_IF_ERROR(doubt_.Check(row.key, row.line));
   keys_.Add(row.key);
   keys_have_blanks_ |= row.key.find(' ') != std::string::npos;
   if (!keys_have_blanks_ || remark_line_ == 0) return kOk;
@@ -189,9 +218,10 @@ Result<bool> CsvParser::IsData(Cells record, uint64_t line, bool barred) {
   }
   ASSIGN_OR_RETURN(const bool data, IsNotDecoration(record, line, barred));
   if (!data) return false;
-  if (headers_.choice != Choice::kKeep &&
-      HintsAtHeader(cells, names, header_.key_index, keys_, keys_.empty() || gap_ == Gap::kWide)) {
-    return MayBeHeader(line);
+  if (headers_.choice != Choice::kKeep) {
+    const Sign sign = HintsAtHeader(cells, names, header_.key_index, keys_, WhatIsAbove());
+    if (sign == Sign::kClear) return MayBeHeader(line);
+    if (sign == Sign::kFaint) doubt_.Raise(line);
   }
   if (totals_.choice != Choice::kKeep && !LooksLikeStyledTotals(cells, header_.key_index) &&
       HintsAtTotals(cells, header_.key_index, keys_)) {
@@ -226,6 +256,12 @@ Result<bool> CsvParser::IsNotDecoration(Cells record, uint64_t line, bool barred
         line, fmt::format("{} may be data, or only decorate the table", Quoted(*shown)));
   }
   return true;
+}
+
+Above CsvParser::WhatIsAbove() const {
+  if (keys_.empty()) return Above::kHeader;
+  if (gap_ != Gap::kWide) return Above::kRow;
+  return last_gap_ == Gap::kWide ? Above::kUsualGap : Above::kGap;
 }
 
 bool CsvParser::IsRemark(Cells cells) const {

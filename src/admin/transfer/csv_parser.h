@@ -8,6 +8,7 @@
 #include "admin/transfer/csv_header.h"
 #include "admin/transfer/csv_lookalikes.h"
 #include "admin/transfer/csv_splitter.h"
+#include "admin/transfer/header_doubt.h"
 #include "admin/transfer/printed_table.h"
 #include "admin/transfer/row_parser.h"
 
@@ -36,7 +37,7 @@ class CsvParser final : public RowParser {
   Status Parse(std::string_view text, uint64_t line, FileRows& rows) override;
   bool within_row() const override;
   Status Finish(FileRows& rows) override;
-  void Abort(FileRows& rows) override { std::ignore = ReleaseHeldRow("", rows); }
+  void Abort(FileRows& rows) override { ReleaseHeldRow(rows); }
 
   // Sentences that tell the user of everything that was skipped, except for empty records.
   std::vector<std::string> Notes() const;
@@ -54,16 +55,30 @@ class CsvParser final : public RowParser {
     uint64_t first_skipped_line = 0;
   };
 
+  // A row that may head another table, if a rule comes below it.
+  struct HeldRow {
+    // What that rule would show.
+    enum class Rule : uint8_t { kHeader, kHeaderOrEnd, kFaintSign };
+
+    FileRow row;
+    Rule rule;
+    bool has_rule = false;  // It ends the table, unless another row follows.
+  };
+
+  Status Feed(std::string_view text, uint64_t line, FileRows& rows);
   Status Begin(CsvHeader header, FileRows& rows);
   Status ParseRow(std::string_view text, uint64_t line, FileRows& rows);
-  // Fails if `next_line` is a rule, which would make the held row a header.
-  Status ReleaseHeldRow(std::string_view next_line, FileRows& rows);
+  // Fails if `next_line` is a rule that would make the held row a header.
+  Status LookBelowHeldRow(std::string_view next_line, FileRows& rows);
+  void ReleaseHeldRow(FileRows& rows);
+  Error RefuseHeldRow() { return MayBeHeader(std::exchange(held_, {})->row.line); }
   Error MayBeHeader(uint64_t line) const;
   // `barred` says that it has all the bars of a printed table's row.
   Status TakeRecord(Cells cells, uint64_t line, bool barred, FileRows& rows);
   // False if the record is to be skipped. Fails if only the user can tell.
   Result<bool> IsData(Cells record, uint64_t line, bool barred);
   Result<bool> IsNotDecoration(Cells record, uint64_t line, bool barred);
+  Above WhatIsAbove() const;
   bool IsRemark(Cells cells) const;
   Status NoteKey(const FileRow& row);
   Result<FileRow> MakeRow(Cells cells, uint64_t line) const;
@@ -86,7 +101,9 @@ class CsvParser final : public RowParser {
   KeyStyles keys_;
   // What has come since the last row or header. Some tables have a rule between any two rows.
   enum class Gap : uint8_t { kNone, kOneRule, kWide } gap_ = Gap::kNone;
-  std::optional<FileRow> held_row_;  // The first after a wide gap, until the next line is known.
+  Gap last_gap_ = Gap::kNone;  // What came before the last row.
+  std::optional<HeldRow> held_;
+  HeaderDoubt doubt_;
 };
 
 }  // namespace varve::transfer

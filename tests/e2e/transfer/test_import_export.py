@@ -227,6 +227,13 @@ def test_a_row_of_totals_is_skipped_or_kept_as_told(tool, prefix, choice, extra)
 
 
 ONLY_DATA = {
+    "a country's code": ("id\nIN\nID\nIE\n", "ID IE IN"),
+    "that code beside a name": ("id,name\nID,Indonesia\nId,Freud\n", "ID Id"),
+    "that code beside years": ("id,2025,2026\nID,281,283\n", "ID"),
+    "that code between blank lines": ("id,name\n\nIN,India\n\nID,Indonesia\n", "ID IN"),
+    "a name below a gap": ("id,email\nbob42,b@x.org\n\nalice,a@x.org\n", "alice bob42"),
+    "that name in a list": ("id\nbob42\ncy7\n\nalice\n", "alice bob42 cy7"),
+    "lines that end in two returns": ("id,a\r\r\ns3,x\r\r\nlambda,y\r\r\n", "lambda s3"),
     "columns' names in other columns": ("id,country,port,kind\n2,ID,Jakarta,Port\n", "2"),
     "those names exactly": ("id,language,port,kind\n2,id,Jakarta,port\n", "2"),
     "a column's name as a key": ("id,name\nname,name\n", "name"),
@@ -255,14 +262,22 @@ IN_DOUBT = {
     ),
     "the key column's name": ("id,name\nid,Indonesian\n", 2, {"--headers=keep": "id"}),
     "another header among numbers": ("id,a\n1,x\nID,b\n", 3, {"--headers=keep": "1,ID"}),
-    "a country's code": ("id\nIN\nID\nIE\n", 3, {"--headers=keep": "ID,IE,IN"}),
-    "that code beside a name": (
-        "id,name\nID,Indonesia\nId,Freud\n",
-        2,
-        {"--headers=keep": "ID,Id"},
-    ),
-    "that code beside years": ("id,2025,2026\nID,281,283\n", 2, {"--headers=keep": "ID"}),
-    "another header written like the keys": ("id,a\nUK,x\nID,b\n", 3, {"--headers=keep": "ID,UK"}),
+    **{
+        f"a header written like the keys, {how}": (data, line, {"--headers=keep": "ID,UK"})
+        for how, data, line in [
+            ("below a gap", "id,a\nUK,x\n\nID,b\n", 4),
+            ("with another column's name", "id,a,b\nUK,x,y\nID,b,c\n", 3),
+            ("whose table repeats a key", "id,a\nUK,x\nID,b\nUK,7\n", 4),
+        ]
+    },
+    **{
+        f"a header below {keys} and a gap": (
+            "id,a\n{},x\n{},y\n\nsku,b\n".format(*keys.split(",")),
+            5,
+            {"--headers=keep": f"{keys},sku"},
+        )
+        for keys in ["A1,B2", "item1,item2", "a3f9,c0de"]
+    },
     "a header of other names below a gap": (
         "id,a\n1,x\n\nsku,b\n1,7\n",
         4,
@@ -428,13 +443,39 @@ def test_a_header_with_other_columns_cannot_be_skipped(tool, prefix):
     [
         ("id|a\n1|x\n2|y\n(2 rows)\nsku|b\n1|7\n", ["1", "2"]),
         ("| id | a |\n|---|---|\n| hull | x |\n| sku | b |\n|---|---|\n| hull | 7 |\n", ["hull"]),
-        ("id\nIN\nID\nIE\n", ["IN"]),
+        ("id,a\nIN,x\n\nID,b\nIE,y\n", ["IN"]),
     ],
 )
 def test_a_faint_header_is_neither_stored_nor_skipped(tool, prefix, data, keys):
     options = "--key=id", "--headers=skip", "--decoration=skip", "--prefix", prefix
     done = tool("import", *options, data=data, check=False)
     assert (done.returncode, list(stored(tool, prefix))) == (2, keys)
+
+
+@pytest.mark.parametrize(
+    ("data", "key"),
+    [
+        ("id,a\nUK,x\nID,b\nFR,6\nUK,7\n", "UK"),
+        ("id,a\nbob42,x\n\nsku,b\nbob42,7\n", "bob42"),
+        ("| id | a |\n|---|---|\n| UK | x |\n| sku | 2026 |\n|---|---|\n| UK | 7 |\n", "UK"),
+    ],
+)
+def test_a_header_that_passes_for_data_lets_no_row_be_replaced(tool, prefix, data, key):
+    options = "--key=id", "--decoration=skip", "--prefix", prefix
+    done = tool("import", *options, data=data, check=False)
+    assert (done.returncode, stored(tool, prefix)[key]) == (2, '{"a":"x"}')
+
+
+def test_nor_does_it_below_too_many_keys_to_remember(tool, prefix):
+    data = "id,a\nUK,x\n" + "".join(f"{key},x\n" for key in range(100_000)) + "ID,b\n99999,7\n"
+    done = tool("import", "--key=id", "--prefix", prefix, data=data, check=False)
+    assert (done.returncode, b"line 100003:" in done.stderr) == (2, True)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/import-stores-words-as-keys.md")
+def test_another_header_among_keys_that_are_written_like_it_is_not_stored(tool, prefix):
+    data = "id,a\nUK,x\nID,b\n"
+    assert tool("import", "--key=id", "--prefix", prefix, data=data, check=False).returncode == 2
 
 
 @pytest.mark.parametrize("line", [1, 3, 900])

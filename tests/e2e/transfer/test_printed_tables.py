@@ -140,3 +140,25 @@ def test_a_plus_is_text_in_a_table_with_no_margins(load):
     rule = "+---+----+\n"
     done, rows = load(f"{rule}| id|note|\n{rule}|  1|  A+|\n{rule}")
     assert (done.returncode, rows) == (0, {"1": "A+"}), done.stderr
+
+
+@pytest.mark.parametrize("keys", [("1", "2"), ("hull", "york")])
+@pytest.mark.parametrize(
+    "end", ["|---|---|\n", "---\n", "| - | - |\n", "|---|---|\n| **Total** | 2 |\n"]
+)
+def test_a_closing_rule_makes_no_header_of_the_last_row(load, keys, end):
+    rows = dict.fromkeys(keys, "x")
+    done, stored = load(markdown(rows) + end)
+    assert (done.returncode, stored) == (0, rows)
+
+
+@pytest.mark.parametrize("rows", [{"1": "x", "2": "y"}, {"hull": "1", "york": "2"}])
+def test_nor_does_a_rule_between_groups_of_rows_with_numbers(load, rows):
+    done, stored = load(markdown(rows) + "|---|---|\n| 3 | 3 |\n")
+    assert (done.returncode, stored) == (0, rows | {"3": "3"})
+
+
+def test_the_row_above_a_closing_rule_is_imported_before_a_bad_line(load):
+    rows = {"hull": "x", "york": "y"}
+    done, stored = load(markdown(rows) + "|---|---|\n| a | b | c |\n")
+    assert (done.returncode, "line 6:" in done.stderr, stored) == (2, True, rows)
