@@ -1,5 +1,7 @@
 #include "admin/transfer/batcher.h"
 
+#include <chrono>
+
 #include <absl/container/flat_hash_map.h>
 
 #include "base/limits.h"
@@ -11,6 +13,9 @@ namespace {
 constexpr size_t kBatchRows = 2'000;
 constexpr size_t kBatchBytes = 512 * kKiB;
 static_assert(kBatchRows <= kMaxCommitOps);
+// How long a batch waits for a pipe's next line, and the age after which it waits no more.
+constexpr auto kLineWait = 100ms;
+constexpr auto kBatchWait = 1s;
 
 // Where each key's value is in a batch's ops. The keys point into the ops.
 using Places = absl::flat_hash_map<std::string_view, size_t>;
@@ -51,6 +56,10 @@ Batch Batcher::Next() {
   batch.ops.reserve(3 * (kBatchRows + 1));  // The keys never move, and a token fits too.
   Places places;
   places.reserve(kBatchRows);
+  const auto waits_until = std::chrono::steady_clock::now() + kBatchWait;
+  const auto line_wait = [&] {
+    return std::chrono::steady_clock::now() < waits_until ? kLineWait : 0ms;
+  };
   while (batch.rows < kBatchRows && !batch.end) {
     if (!held_.empty()) {
       FileRow& row = held_.front();
@@ -64,7 +73,7 @@ Batch Batcher::Next() {
       held_.pop_front();
     } else if (end_) {
       batch.end = end_;
-    } else if (batch.rows > 0 && (batch.bytes >= kBatchBytes || lines_.Stalled())) {
+    } else if (batch.rows > 0 && (batch.bytes >= kBatchBytes || lines_.Stalled(line_wait()))) {
       break;
     } else {
       ReadLine();

@@ -15,7 +15,6 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr size_t kReadBytes = 64 * kKiB;
-constexpr int kStallMilliseconds = 100;
 
 Error NotUtf8(uint64_t line, std::string_view text, size_t place) {
   if (text[place] == '\0') {
@@ -90,10 +89,10 @@ Status LineReader::Fill() {
   return kOk;
 }
 
-bool LineReader::Stalled() const {
+bool LineReader::Stalled(std::chrono::milliseconds time) const {
   pollfd query{.fd = file_.number(), .events = POLLIN};
   return file_bytes_ == 0 && std::strpbrk(&buffer_[start_], "\r\n") == nullptr &&
-         poll(&query, 1, kStallMilliseconds) == 0;
+         poll(&query, 1, static_cast<int>(time.count())) == 0;
 }
 
 }  // namespace varve::transfer

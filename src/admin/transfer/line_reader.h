@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -26,8 +27,8 @@ class LineReader {
   // loses a byte-order mark at its start, where files may have been joined, unless `within_row`.
   Result<std::optional<std::string_view>> Next(bool within_row);
 
-  // Whether the input is a pipe or a terminal that has had no further line to give for a moment.
-  bool Stalled() const;
+  // Whether the input is a pipe or a terminal that has had no further line to give for that long.
+  bool Stalled(std::chrono::milliseconds time) const;
   // Makes every wait for input fail, now and later. Any thread may call it.
   void Interrupt() { eventfd_write(interrupt_.number(), 1); }
 
