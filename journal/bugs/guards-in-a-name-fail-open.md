@@ -12,4 +12,6 @@ Cost: none
 
 **Fix.** A name that `CLIENT SETNAME` refuses still sets its guards. A name that ends in one guard may have the other anywhere. A node of 0.3.0 has no `require-multi`, which the manual now says.
 
+A model-made reading of that fix found two more such names: one that ends in `watches=2`, and one that `HELLO` refuses. Both now set their guards.
+
 **Test.** `test_both_guards_hold_in_any_order_and_in_a_refused_name`.

@@ -137,12 +137,14 @@ def test_a_transaction_that_is_sent_again_is_not_said_to_have_failed(port, conne
         "require-watch:require-multi",
         "with a space:require-multi:require-watch",
         "long" * 70 + ":require-multi:require-watch",
+        "require-multi:require-watch:watches=2",
     ],
-    ids=["apart", "reversed", "spaced", "long"],
+    ids=["apart", "reversed", "spaced", "long", "number last"],
 )
-def test_both_guards_hold_in_any_order_and_in_a_refused_name(port, connect, key, name):
+@pytest.mark.parametrize("command", ["CLIENT SETNAME", "HELLO 2 SETNAME"])
+def test_both_guards_hold_in_any_order_and_in_a_refused_name(port, connect, key, command, name):
     wire = connect(port)
-    wire("CLIENT", "SETNAME", name)
+    wire(*command.split(), name)
     alone, *_, unwatched = wire.pipeline(("SET", key, 1), ["MULTI"], ("SET", key, 2), ["EXEC"])
     assert wire("GET", key) is None
     assert (alone.word, unwatched.word) == ("UNKNOWN", "UNKNOWN")

@@ -82,7 +82,9 @@ Status RunAuth(Call call) {
   return kOk;
 }
 
-Status CheckName(std::string_view name) {
+// The name's guards hold from now on, even if the client is never given it.
+Status AskForName(Client& client, std::string_view name) {
+  client.refused_name = name.substr(name.size() - std::min(name.size(), kMaxNameBytes));
   if (name.size() > kMaxNameBytes) return Invalid("a name may have {} bytes", kMaxNameBytes);
   if (std::ranges::all_of(name, [](char byte) { return byte > ' ' && byte <= '~'; })) return kOk;
   return Invalid("Client names cannot contain spaces, newlines or special characters.");
@@ -99,7 +101,7 @@ struct HelloOptions {
   std::optional<std::string_view> name;
 };
 
-Result<HelloOptions> ParseHelloOptions(const Request& request) {
+Result<HelloOptions> ParseHelloOptions(const Request& request, Client& client) {
   HelloOptions options;
   for (Arguments arguments(request, std::min<size_t>(2, request.size())); !arguments.done();) {
     if (arguments.left() >= 3 && arguments.Take("auth")) {
@@ -107,7 +109,7 @@ Result<HelloOptions> ParseHelloOptions(const Request& request) {
       options.password = *arguments.Text();
     } else if (arguments.left() >= 2 && arguments.Take("setname")) {
       options.name = *arguments.Text();
-      RETURN_IF_ERROR(CheckName(*options.name));
+      RETURN_IF_ERROR(AskForName(client, *options.name));
     } else {
       return Invalid("Syntax error in HELLO option");  // The option may be a misplaced password.
     }
@@ -141,7 +143,7 @@ Status RunHello(Call call) {
     call.reply.Fail("NOPROTO unsupported protocol version");
     return kOk;
   }
-  ASSIGN_OR_RETURN(const HelloOptions options, ParseHelloOptions(call.request));
+  ASSIGN_OR_RETURN(const HelloOptions options, ParseHelloOptions(call.request, call.client));
   if (options.user && !LogIn(call, *options.user, options.password)) return kOk;
   if (call.client.needs_login()) {
     call.reply.Fail("NOAUTH log in first, or send HELLO <proto> AUTH default <password>");
@@ -208,9 +210,7 @@ Status RunClient(Call call) {
     name.empty() ? call.reply.Nil() : call.reply.Bulk(name);
   } else if (arguments.left() == 2 && arguments.Take("setname")) {
     const std::string_view wanted = call.request[2];
-    call.client.refused_name =
-        wanted.substr(wanted.size() - std::min(wanted.size(), kMaxNameBytes));
-    RETURN_IF_ERROR(CheckName(wanted));
+    RETURN_IF_ERROR(AskForName(call.client, wanted));
     Rename(call.client, wanted);
     call.reply.Ok();
   } else if (arguments.left() == 3 && arguments.Take("setinfo")) {

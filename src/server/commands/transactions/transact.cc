@@ -262,19 +262,21 @@ Task<Result<Receipt>> Attempts::Submit(Commit commit) {
   co_return verdict;
 }
 
-// A name that ends in one guard may have others before it, in any order.
+constexpr std::string_view kWatchesLabel = "watches=";
+
+// A name that ends in one guard, or in the number of watches, may have others before, in any order.
 bool HasGuard(std::string_view name, std::string_view guard) {
-  return (name.ends_with("require-watch") || name.ends_with("require-multi")) &&
+  return (name.ends_with("require-watch") || name.ends_with("require-multi") ||
+          name.substr(name.rfind(':') + 1).starts_with(kWatchesLabel)) &&
          name.find(guard) != std::string_view::npos;
 }
 
 // None without `require-watch`. Then one, or N if `watches=N:` is in the name.
 int64_t RequiredWatches(std::string_view name) {
-  constexpr std::string_view kLabel = "watches=";
   if (!HasGuard(name, "require-watch")) return 0;
-  const size_t place = name.rfind(kLabel);
+  const size_t place = name.rfind(kWatchesLabel);
   if (place == std::string_view::npos) return 1;
-  name.remove_prefix(place + kLabel.size());
+  name.remove_prefix(place + kWatchesLabel.size());
   // A mistyped number must not switch the check off.
   return std::max<int64_t>(ParseInteger(name.substr(0, name.find(':'))).value_or(INT64_MAX), 1);
 }
