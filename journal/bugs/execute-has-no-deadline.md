@@ -23,5 +23,8 @@ At first, one refusal by a node of 0.3.0 dropped the deadline for the rest of th
 **A caller's own deadline.** At first it took the wrapper's place, so such a write could land until then, after the call. To outwait it could take hours. A commit now carries both. The earlier one makes it late,
 and its token is kept by the caller's. The second is an optional field, so [a leader of 0.3.0](old-leader-ignores-deadlines.md) needs more.
 
+**A caller's own wrapper.** A model-made test of the clients gave `execute` a `WITHDEADLINE`. It took that for a read, raised at once, and the write landed later. It now refuses that word, since a node takes only one wrapper
+(`test_execute_sends_no_wrapper_of_the_callers`).
+
 **Tests.** `tests/e2e/writes/test_wrapped_deadlines.py`. One compares the client's list of changes with the server's. `test_the_earlier_of_two_deadlines_counts` and
 `Token.IsKeptByTheWritesDeadlineThoughItsCopyHadAnEarlierOne` show the two deadlines.

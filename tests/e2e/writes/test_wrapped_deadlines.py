@@ -69,6 +69,15 @@ def test_execute_gives_up_only_once_its_deadline_has_passed(words):
         assert 0 < int(deadline) < relay.clock()
 
 
+@pytest.mark.parametrize("words", [("WITHDEADLINE", "SET"), (b"withdeadline set",)])
+def test_execute_sends_no_wrapper_of_the_callers(words):
+    with stand_in() as relay:
+        relay.script = lambda _: b"+OK"
+        with varve.connect(relay.address) as db, pytest.raises(ValueError, match="WITHDEADLINE"):
+            db.execute(*words, "k", "v", "NOTAFTER", NEVER)
+    assert relay.copies == []
+
+
 def test_execute_reaches_a_node_that_wraps_nothing():
     with stand_in() as relay:
         relay.script = lambda _: b'-ERR unknown command "WITHDEADLINE"'

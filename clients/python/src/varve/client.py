@@ -223,6 +223,8 @@ class Client:
         words: list[Word] = [name, *rest, *arguments]
         if name in _STATEFUL or (name, subcommand(words[1:])) == ("CLIENT", "SETNAME"):
             raise ValueError(f"{name} needs a connection of its own: use redis.Redis for it")
+        if name == "WITHDEADLINE":
+            raise ValueError("execute gives each change a deadline itself: leave out WITHDEADLINE")
 
         def told(reply: Any) -> Any:
             self._session.seen.reach_present()
