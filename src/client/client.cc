@@ -103,6 +103,12 @@ Task<Result<Bytes>> Client::SendCopy(Request& write, Tries& tries) {
   co_return reply;
 }
 
+void Client::LeaveNode(size_t node, size_t next) {
+  if (credentials().advertised.contains(nodes_->address(node))) return;
+  Connection& used = connections_.at(node);
+  if (next == node || used.unanswered() == 0) used.HangUp();
+}
+
 Task<Result<Bytes>> Client::Retry(Request request, Tries& tries) {
   Backoff backoff(10ms, 500ms);
   for (Duration spent{};;) {
@@ -120,6 +126,7 @@ Task<Result<Bytes>> Client::Retry(Request request, Tries& tries) {
     if (spent + counted() > kPatience) co_return reply;
     if (reply.Is(ErrorCode::kOverloaded) && tries.shrink) tries.shrink(request);
     const size_t next = co_await nodes_->After(tried);
+    if (reply.Is(ErrorCode::kLagging) || reply.Is(ErrorCode::kNoLeader)) LeaveNode(tried, next);
     if (current_ == tried) current_ = next;
     co_await backoff.Wait();
     if (tries.doubt && Now() > tries.doubt->since + kResendWindow) co_return reply;

@@ -87,6 +87,8 @@ class Client {
   Future<Result<Bytes>> TryOnce(const Request& request, const Tries& tries);
   // Sends a write, after setting its last word to this copy's deadline.
   Task<Result<Bytes>> SendCopy(Request& write, Tries& tries);
+  // A balancer leads to another node only on a new connection.
+  void LeaveNode(size_t node, size_t next);
   Task<Result<Bytes>> Retry(Request request, Tries& tries);
 
   std::shared_ptr<NodeList> nodes_;

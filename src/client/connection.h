@@ -58,6 +58,9 @@ class Connection : private Stream::Handler {
   // another connection. If a balancer leads that to another node, a copy of `read` goes there.
   void AllowWork(Duration time, const Request& read = {});
 
+  // Fails its requests, as if it had broken, so that the next is sent on a new link.
+  void HangUp() { Drop({ErrorCode::kUnavailable, "its node is out of touch"}); }
+
   // Starts to bring what Send and the replies touch into the processor's cache.
   void Prefetch() const;
 

@@ -3,11 +3,13 @@
 import json
 import socket
 import subprocess
+import threading
 
 import pytest
 from harness import PATIENCE, fetch, varve, wait_until
 from rig.delay import delayed
 from rig.nodes import BINARY
+from stand_in import stand_in
 
 ROWS = 60_000
 LINES = "".join(f'{{"key":"{number:07}","value":"{"v" * 100}"}}\n' for number in range(ROWS))
@@ -108,3 +110,16 @@ def test_status_takes_no_other_clusters_node_for_its_own(start_cluster):
         page = json.loads(fetch(asked.url + "/status.json")[1])
     assert (done.returncode, "another cluster" in done.stderr) == (1, True), done.stdout
     assert (page["healthy"], "another cluster" in page["problems"][0]) == (False, True)
+
+
+@pytest.mark.parametrize("refusal", [b"-NOLEADER now", b"-LAGGING now"])
+def test_a_tool_dials_a_balancer_again_if_its_node_is_out_of_touch(refusal):
+    connections = []  # Each has a thread, and the first leads to a node that is cut off.
+
+    def answer(_):
+        connections.append(threading.current_thread())
+        return refusal if connections[-1] is connections[0] else b":1"
+
+    with stand_in() as balancer:
+        balancer.script = answer
+        varve("import", f"--node={balancer.address}", input='{"key":"k","value":"v"}\n')
