@@ -2,7 +2,7 @@
 
 State: fixed
 
-Cost: a failed import exits up to about 9 s later, and more on a narrow link
+Cost: an import that fails, or is stopped with a commit unanswered, exits up to about 9 s later, and more on a narrow link
 
 **Found by** an independent, model-made test of the clients of release 0.3.0.
 
@@ -10,6 +10,9 @@ Cost: a failed import exits up to about 9 s later, and more on a narrow link
 
 **Cause.** Only the commit that failed waited out its deadline. The others were cancelled with live copies.
 
-**Fix.** The client notes how long the copies of a cancelled commit live, and the import waits for that. A tool that is killed or interrupted still cannot wait.
+**Fix.** The client notes how long the copies of a cancelled commit live, and the import waits for that.
 
-**Test.** `test_an_import_that_fails_outwaits_the_commits_that_it_drops` in `tests/e2e/writes/test_deadlines.py`.
+**After a signal.** A later model-made test showed the same after Ctrl-C. SIGINT, SIGTERM and SIGHUP now stop the reading. Commits have a second to get their verdicts, the rest are outwaited, and the process then dies of that signal.
+One that gets a second Ctrl-C, or SIGKILL, cannot wait.
+
+**Tests.** `test_an_import_that_fails_outwaits_the_commits_that_it_drops` and `test_an_import_that_is_stopped_outwaits_its_commits` in `tests/e2e/writes/test_deadlines.py`.

@@ -1,5 +1,6 @@
 #include "admin/transfer/import.h"
 
+#include <csignal>
 #include <memory>
 #include <optional>
 
@@ -9,6 +10,7 @@
 #include "cli/client_options.h"
 #include "cli/subcommands.h"
 #include "net/event_loop.h"
+#include "net/stop_signals.h"
 
 namespace varve {
 namespace {
@@ -22,6 +24,31 @@ struct Options {
   bool quiet = false;
 };
 
+// A signal that was `caught`, if any, now ends the process as it would have.
+void PassOn(int caught) {
+  UnblockStopSignals();
+  if (caught != 0) std::raise(caught);
+}
+
+// Only Ctrl-C cuts short the wait after an earlier signal, since `timeout` sends SIGTERM twice.
+Task<> Watch(StopSignals& signals, Promise<Done> stop, int& caught) {
+  for (;;) {
+    const int signal = co_await signals.Next();
+    if (IsIgnored(signal)) continue;
+    if (caught != 0 && signal == SIGINT) PassOn(signal);
+    caught = signal;
+    stop.Set({});
+  }
+}
+
+Task<Result<transfer::ImportReport>> ImportUntilSignal(Task<Result<transfer::ImportReport>> rows,
+                                                       Promise<Done> stop, int& caught) {
+  StopSignals signals;
+  TaskScope watching;
+  watching.Spawn(Watch(signals, std::move(stop), caught));
+  co_return co_await rows;
+}
+
 Result<transfer::ImportReport> ImportRows(const Options& options, transfer::RowParser& parser) {
   ASSIGN_OR_RETURN(client::Credentials credentials, options.cluster.LoadCredentials());
   ASSIGN_OR_RETURN(transfer::LineReader lines, transfer::LineReader::Open(options.path));
@@ -29,9 +56,14 @@ Result<transfer::ImportReport> ImportRows(const Options& options, transfer::RowP
   std::optional<client::ProgressBar> progress;
   if (!options.quiet) progress.emplace("Importing", "bytes", lines.file_bytes());
 
-  Result<transfer::ImportReport> report = RunTask(transfer::Import(
-      options.cluster.nodes, std::move(credentials), batcher, progress ? &*progress : nullptr));
+  const Promise<Done> stop;
+  int caught = 0;
+  Result<transfer::ImportReport> report = RunTask(
+      ImportUntilSignal(transfer::Import(options.cluster.nodes, std::move(credentials), batcher,
+                                         progress ? &*progress : nullptr, stop.future()),
+                        stop, caught));
   if (progress) progress->Erase();
+  PassOn(caught);
   if (report.ok() && lines.line() == 0 && !options.partial) {
     return Error{ErrorCode::kInvalid,
                  "the input is empty, so the program that wrote it may have failed. If it can "

@@ -16,17 +16,31 @@ Task<> EndOnSignal(StopSignals& signals, Status status, Promise<Status> end) {
   end.Set(std::move(status));
 }
 
-}  // namespace
-
-StopSignals::StopSignals() {
+sigset_t StopSet() {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
   // A blocked signal arrives even if it is ignored, as `nohup` has it.
-  struct sigaction hang_up{};
-  sigaction(SIGHUP, nullptr, &hang_up);
-  if (hang_up.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
+  if (!IsIgnored(SIGHUP)) sigaddset(&signals, SIGHUP);
+  return signals;
+}
+
+}  // namespace
+
+bool IsIgnored(int signal) {
+  struct sigaction action{};
+  sigaction(signal, nullptr, &action);
+  return action.sa_handler == SIG_IGN;
+}
+
+void UnblockStopSignals() {
+  const sigset_t signals = StopSet();
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+StopSignals::StopSignals() {
+  const sigset_t signals = StopSet();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   Attach(Descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK)), 0);
 }

@@ -23,6 +23,12 @@ class StopSignals final : private Pollable {
   std::deque<Promise<int>> claims_;
 };
 
+// Whether the process was started with that signal ignored, as by `nohup`.
+bool IsIgnored(int signal);
+
+// Gives the stop signals their usual effect back, on this thread.
+void UnblockStopSignals();
+
 // The outcome of `task`, unless a stop signal cancels it first. `task` starts all other threads.
 Task<Status> UntilStopped(Task<Status> task, Status if_stopped);
 

@@ -19,6 +19,8 @@ constexpr size_t kCommitsInFlight = 16;
 constexpr size_t kBytesInFlight = 16 * kMiB;
 // To find every repeat of a key, memory would have to grow with the file.
 constexpr size_t kRememberedKeys = 1'000'000;
+// How long a stopped import waits for verdicts, which spare it the longer wait for deadlines.
+constexpr Duration kVerdictWait = 1s;
 
 // The commits that are under way, in the file's order. No two share a key, so it does not matter in
 // which order they arrive, nor how often each is sent again.
@@ -53,6 +55,13 @@ class Window {
     co_return report_;
   }
 
+  // Returns once no commit can land any more.
+  Task<> Stop() {
+    const Instant end = Now() + kVerdictWait;
+    while (!commits_.empty() && Now() < end) co_await Sleep(10ms);
+    co_await Abandon();
+  }
+
  private:
   struct Flight {
     Batch batch;
@@ -68,6 +77,12 @@ class Window {
     failed_ |= !ts.ok();
     if (failed_) awaited_.Set(std::nullopt);
     co_return ts;
+  }
+
+  // The commits are not sent again, but none may land after the import has ended.
+  Task<> Abandon() {
+    commits_.Cancel();
+    for (const client::Client& client : clients_) co_await SleepUntil(client.cancelled_until());
   }
 
   void CountKeys(const Batch& batch) {
@@ -90,9 +105,7 @@ class Window {
     const Batch& batch = flights_.front().batch;
     const Result<Timestamp> ts = co_await flights_.front().verdict;
     if (!ts.ok()) {
-      // The later commits are not sent again, but none may land after the import has ended.
-      commits_.Cancel();
-      for (const client::Client& client : clients_) co_await SleepUntil(client.cancelled_until());
+      co_await Abandon();
       co_return MakeError(ts.error().code,
                           "{}\nRows imported: the {} before line {}, and perhaps some later ones. "
                           "It is safe to import the file again.",
@@ -122,13 +135,11 @@ class Window {
   TaskScope commits_;
 };
 
-}  // namespace
-
-Task<Result<ImportReport>> Import(std::vector<std::string> nodes, client::Credentials credentials,
-                                  Batcher& batcher, client::ProgressBar* progress) {
-  client::Client client(nodes, std::move(credentials));
+// Leaves its window in `opened`, which outlives it if it is cancelled.
+Task<Result<ImportReport>> SendAll(client::Client& client, Batcher& batcher,
+                                   client::ProgressBar* progress, std::optional<Window>& opened) {
   CO_RETURN_IF_ERROR(co_await client.Discover());
-  Window window(client, progress);
+  Window& window = opened.emplace(client, progress);
   EventLoop reader;  // Reads block, and must not hold up replies.
   reader.Start("reader");
   const absl::Cleanup release_reader = [&] { batcher.Interrupt(); };
@@ -153,6 +164,32 @@ Task<Result<ImportReport>> Import(std::vector<std::string> nodes, client::Creden
                                        : fmt::format("Rows imported: the {} before that line, and "
                                                      "no others.",
                                                      FormatCount(report.rows)));
+}
+
+using Outcome = Promise<Result<ImportReport>>;
+
+Task<> EndWithRows(Task<Result<ImportReport>> rows, Outcome outcome) { outcome.Set(co_await rows); }
+
+Task<> EndOnStop(Future<Done> stop, Outcome outcome) {
+  co_await stop;
+  outcome.Set(Error{ErrorCode::kUnknown, "it was stopped"});
+}
+
+}  // namespace
+
+Task<Result<ImportReport>> Import(std::vector<std::string> nodes, client::Credentials credentials,
+                                  Batcher& batcher, client::ProgressBar* progress,
+                                  Future<Done> stop) {
+  client::Client client(nodes, std::move(credentials));
+  std::optional<Window> window;
+  const Outcome outcome;
+  TaskScope running;
+  running.Spawn(EndOnStop(std::move(stop), outcome));
+  running.Spawn(EndWithRows(SendAll(client, batcher, progress, window), outcome));
+  Result<ImportReport> report = co_await outcome.future();
+  running.Cancel();
+  if (window) co_await window->Stop();
+  co_return report;
 }
 
 }  // namespace varve::transfer

@@ -19,8 +19,10 @@ struct ImportReport {
 
 // Commits the batches side by side, through every node of the cluster that `nodes` belong to. Rows
 // with one key apply in the file's order. An error's message also says which rows are in.
-// `progress`, which may be null, counts the file's bytes.
+// `progress`, which may be null, counts the file's bytes. `stop` makes it fail early. However it
+// ends, none of its commits can land afterwards.
 Task<Result<ImportReport>> Import(std::vector<std::string> nodes, client::Credentials credentials,
-                                  Batcher& batcher, client::ProgressBar* progress);
+                                  Batcher& batcher, client::ProgressBar* progress,
+                                  Future<Done> stop);
 
 }  // namespace varve::transfer

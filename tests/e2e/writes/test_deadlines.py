@@ -1,6 +1,7 @@
 """NOTAFTER, and how Varve's own clients use it: no proxy makes their writes land twice or late."""
 
 import contextlib
+import signal
 import socket
 import subprocess
 import threading
@@ -243,6 +244,24 @@ def test_an_import_that_fails_outwaits_the_commits_that_it_drops(tmp_path):
     [dropped] = [words for words in first.copies + second.copies if b"row/0" not in words]
     assert status.returncode == 1
     assert int(dropped[-1]) < exited
+
+
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])
+def test_an_import_that_is_stopped_outwaits_its_commits(stop):
+    ended = threading.Event()
+    with stand_in() as relay:
+        relay.script = lambda _: ended.wait() and None
+        # A test that runs in the background has SIGINT ignored.
+        command = ["env", "--default-signal", BINARY, "import", f"--node={relay.address}"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as tool:
+            tool.stdin.write(b'{"key":"k","value":"v"}\n')
+            wait_until(lambda: relay.copies, "the commit")
+            tool.send_signal(stop)
+            tool.wait()
+        exited = relay.clock()
+        ended.set()
+    assert tool.returncode == -stop
+    assert max(int(copy[-1]) for copy in relay.copies) < exited
 
 
 @pytest.mark.parametrize("wall_error", [-3600, 3600])
