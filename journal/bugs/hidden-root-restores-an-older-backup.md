@@ -1,6 +1,6 @@
 # With MinIO's drives away in turn, `restore` gave an older backup as the latest
 
-State: fixed, unless the backup that stopped was run with 0.3.0 or earlier, after one of this release
+State: fixed, unless the backup that stopped was run with 0.3.0, and drives hid from it the voucher of the one before, but not its root or manifest
 
 Cost: one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it. Each root takes about seven more small requests. After a backup that stopped as it committed, or one of an earlier release, `backup` and `restore --at LATEST` wait 2.3 s, and fail while a drive is away
 
@@ -25,6 +25,12 @@ erased before the next root is written. A root with its voucher is the newest. O
 | Only the report of the drives, which was built first | `restore` had no `LATEST` whenever a drive was away, and `backup` would have had to make none. |
 | Let `--list` and `verify` erase the older manifest, on paper | They only read, and nobody need run them in time. |
 
-Earlier releases erase no voucher, so one of theirs that stops after its root leaves no sign.
+**Backups by 0.3.0.** The voucher first lay under `probes/`, which 0.3.0 ignores, so one of its backups that stopped after its root left no sign. But 0.3.0 sweeps before it writes anything, and fails if it cannot.
+So the voucher now has the name of a spent delta, which that sweep deletes and this release's spares. On five real drives, with the real 0.3.0, `restore` gave the older backup before this change, and fails with `UNAVAILABLE` after it.
+Release 0.2.0 refuses a store once this one has written a root there.
+
+**What is left.** 0.3.0 deletes only what it can list. If drives change just before a voucher is written and again just after, they can later hide it alone. What is visible after 0.3.0's backup is then the same as if that had never run,
+so the only cure is the first one in the table.
 
 Tests: `test_a_hidden_root_does_not_bring_back_the_backup_before` in `tests/e2e/backup/test_backup_races.py`, and on five real drives `test_a_backup_that_stopped_after_its_root_is_not_passed_over` in `tests/e2e/backup/test_absent_drives.py`.
+For 0.3.0, `tests/e2e/backup/test_mixed_releases.py`, whose second case is expected to fail, and `tests/e2e/try_old_backup.py`, which needs its program.

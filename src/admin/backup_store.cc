@@ -8,6 +8,7 @@
 #include "admin/claim.h"
 #include "base/envelope.h"
 #include "catalog/identity.h"
+#include "compaction/jobs.h"
 #include "store/absence.h"
 #include "store/create.h"
 #include "store/drives.h"
@@ -165,11 +166,7 @@ Task<Result<Backups>> LoadBackups(Storage storage) {
   }
 }
 
-std::string VoucherName(CheckpointRef manifest) {
-  const std::string name = ManifestName(manifest);
-  // Every release ignores what is under this prefix.
-  return fmt::format("{}newest-{}", kProbePrefix, name.substr(name.find('/') + 1));
-}
+std::string VoucherName(CheckpointRef manifest) { return DeltaName(VoucherOf(manifest)); }
 
 Task<Result<Backups>> LoadAndVouch(Storage storage) {
   Store& store = *storage.store;

@@ -67,6 +67,10 @@ Task<Result<TreeEdit>> Compact(Job job);
 // could not be read. Compact does not choose those again until an edit has set `stop_draining`.
 bool DrainHasStalled(const Checkpoint& checkpoint);
 
+// What a backup store's voucher for this manifest is named after. Sweep spares it, but release
+// 0.3.0 takes it for a spent delta, and so deletes it before it writes the next root.
+CheckpointRef VoucherOf(CheckpointRef manifest);
+
 // Deletes the tables, blobs and manifests that this committed checkpoint condemns: those that
 // neither it nor any later one can use. A root must already name it, or a later one.
 // `last_swept`, if given, spares the next sweep from loading this one's manifest.

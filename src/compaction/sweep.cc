@@ -132,6 +132,10 @@ Task<Status> Delete(Store& store, Names names) {
 
 }  // namespace
 
+CheckpointRef VoucherOf(CheckpointRef manifest) {
+  return {std::max(manifest.id - 1, CheckpointId{}), ~manifest.nonce};
+}
+
 Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept, Manifest* last_swept) {
   const Manifest& kept = oldest_kept->manifest();
   Store& store = *oldest_kept->storage().store;
@@ -168,7 +172,7 @@ Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept, Manifest* last
   Names manifests;
   for (const CheckpointRef ref : older) manifests.push_back(ManifestName(ref));
   for (const CheckpointRef ref : deltas) {
-    if (!MayNeedDelta(kept, ref)) manifests.push_back(DeltaName(ref));
+    if (!MayNeedDelta(kept, ref) && ref != VoucherOf(kept.ref)) manifests.push_back(DeltaName(ref));
   }
   CO_RETURN_IF_ERROR(co_await Delete(store, std::move(manifests)));
   co_return objects_deleted;

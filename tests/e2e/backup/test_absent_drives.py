@@ -97,7 +97,7 @@ def test_a_backup_with_no_voucher_must_be_named_while_a_drive_is_away(
     node.call("PUT", "key", "value")
     back_up(node, BACKUPS)
     [ts] = timestamps(BACKUPS)
-    shutil.rmtree(max(folder.glob("probes/newest-*")))
+    shutil.rmtree(max(folder.glob("deltas/*")))
     report_a_drive_away(proxy)
     listed = restore("--list")
     expect_unavailable(listed)
