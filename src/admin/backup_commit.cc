@@ -13,6 +13,8 @@
 namespace varve {
 namespace {
 
+constexpr size_t kVoucherTries = 4;
+
 // It loads the manifest too, which a store that hides a newer root would no longer have.
 Task<Result<Backups>> LoadIfNewest(Storage storage, CheckpointRef ref) {
   CO_ASSIGN_OR_RETURN(const Backups newest, co_await LoadBackups(storage));
@@ -32,11 +34,15 @@ Task<Status> Erase(Store& store, std::string name) {
   co_return erased;
 }
 
+// Only once, so that no copy lands after it is erased. It is safe to go without.
+Task<Status> MakeVoucher(Store& store, CheckpointRef manifest) {
+  co_return co_await store.CreateOnce(VoucherName(manifest), {});
+}
+
 // A root may be hidden as soon as it is written, and this process may stop there.
-Task<Status> MoveVoucher(Store& store, CheckpointRef last, CheckpointRef next) {
+Task<Status> MoveVoucher(Store& store, CheckpointRef last, CheckpointRef next, Status& vouched) {
   if (AbsenceIn(store) == Absence::kProved) co_return kOk;
-  // Only once, so that no copy lands after it is erased. It is safe to go without.
-  std::ignore = co_await store.CreateOnce(VoucherName(next), {});
+  vouched = co_await DrawOnReserve(store, [&] { return MakeVoucher(store, next); });
   const Status erased =
       co_await DrawOnReserve(store, [&] { return Erase(store, VoucherName(last)); });
   if (!erased.Is(ErrorCode::kExists)) co_return erased;
@@ -44,10 +50,11 @@ Task<Status> MoveVoucher(Store& store, CheckpointRef last, CheckpointRef next) {
                       VoucherName(last));
 }
 
-// It passes over the numbers that stray roots have taken.
-Task<Status> CreateNextRoot(Storage storage, Root last, CheckpointRef ref) {
+// It passes over the numbers that stray roots have taken. `vouched` gets the outcome of the
+// voucher.
+Task<Status> CreateNextRoot(Storage storage, Root last, CheckpointRef ref, Status& vouched) {
   CO_RETURN_IF_ERROR(co_await LoadIfNewest(storage, last.checkpoint));
-  CO_RETURN_IF_ERROR(co_await MoveVoucher(*storage.store, last.checkpoint, ref));
+  CO_RETURN_IF_ERROR(co_await MoveVoucher(*storage.store, last.checkpoint, ref, vouched));
   Roots roots(*storage.store, storage.cluster);
   for (int64_t number = last.number + 1;; ++number) {
     const Status created = co_await DrawOnReserve(
@@ -96,18 +103,25 @@ Task<Status> CheckRetired(Store& store, std::vector<CheckpointRef> saved, Checkp
   co_return kOk;
 }
 
-// Follows the root that names `manifest` with more, until no rival's can replace the last.
-Task<Result<Backups>> Settle(Storage storage, Manifest manifest,
+// Follows the root that names `manifest` with more, until no rival's can replace the last, and
+// that has a voucher.
+Task<Result<Backups>> Settle(Storage storage, Manifest manifest, Status vouched,
                              std::vector<std::string>& replaced) {
   for (;;) {
     CO_ASSIGN_OR_RETURN(Backups own, co_await LoadIfNewest(storage, manifest.ref));
-    CO_ASSIGN_OR_RETURN(const bool swept, co_await SweepIfUnrivalled(own));
-    if (swept) co_return own;
+    if (!vouched.Is(ErrorCode::kUnavailable) || replaced.size() >= kVoucherTries) {
+      CO_ASSIGN_OR_RETURN(const bool swept, co_await SweepIfUnrivalled(own));
+      if (swept && !vouched.ok()) {
+        spdlog::warn("nothing vouches for this backup, so make another before a drive fails: {}",
+                     vouched.error().message);
+      }
+      if (swept) co_return own;
+    }
     // The next root hides this one, whoever ends up with it.
     manifest = Renumbered(std::move(manifest));
     CO_RETURN_IF_ERROR(co_await SaveInLittleRoom(*own.checkpoint, manifest));
     replaced.push_back(ManifestName(own.root.checkpoint));
-    CO_RETURN_IF_ERROR(co_await CreateNextRoot(storage, own.root, manifest.ref));
+    CO_RETURN_IF_ERROR(co_await CreateNextRoot(storage, own.root, manifest.ref, vouched));
   }
 }
 
@@ -174,9 +188,10 @@ Task<Result<bool>> SweepIfUnrivalled(Backups& backups) {
 
 Task<Result<Backups>> Commit(Backups last, Manifest manifest) {
   const Storage storage = last.checkpoint->storage();
-  CO_RETURN_IF_ERROR(co_await CreateNextRoot(storage, last.root, manifest.ref));
+  Status vouched = kOk;
+  CO_RETURN_IF_ERROR(co_await CreateNextRoot(storage, last.root, manifest.ref, vouched));
   std::vector<std::string> replaced = {ManifestName(last.root.checkpoint)};
-  Result<Backups> settled = co_await Settle(storage, manifest, replaced);
+  Result<Backups> settled = co_await Settle(storage, manifest, vouched, replaced);
   const Timestamp ts = manifest.cut.time.ts;
   if (settled.Is(ErrorCode::kConflict) && ts > last.checkpoint->cut_ts()) {
     DriveWatch drives(*storage.store);
