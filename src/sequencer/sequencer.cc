@@ -260,24 +260,25 @@ Verdict Sequencer::Decide(Proposal proposal, const View& view) {
 
 Status Sequencer::WatchDeadline(const Command& command) {
   const NotAfter not_after = DeadlineOf(command);
-  if (const Timestamp now = not_after ? clock_.Read().ts : Timestamp::Max(); not_after > now) {
-    HearStore();
-    const Duration lost = lost_time_.most(state_.timeline);
-    const Timestamp deadline = *not_after - lost;
-    if (deadline <= now) {
-      return MakeError(ErrorCode::kOverloaded,
-                       "by the store's clock the leader's has lost up to {} ms, so the "
-                       "write's NOTAFTER may have passed; nothing was applied. Send it "
-                       "again later",
-                       lost / 1ms);
-    }
-    // Before the write has its timestamp, since this thread may be held up at any point.
-    if (!open_deadline_ || deadline < *open_deadline_) {
-      open_deadline_ = deadline;
-      // A client may name any deadline, and a far one would overflow an Instant.
-      const Instant read_at = Now();
-      handlers_.on_deadline(now, read_at + (std::min(deadline, now + 24h) - clock_.Read().ts));
-    }
+  if (!not_after) return kOk;
+  const Timestamp now = clock_.Read().ts;
+  if (now > *not_after) return kOk;  // Its turn is no earlier, so CheckDeadline refuses it.
+  HearStore();
+  const Duration lost = lost_time_.most(state_.timeline);
+  const Timestamp deadline = *not_after - lost;
+  if (now > deadline) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "by the store's clock the leader's has lost up to {} ms, so the "
+                     "write's NOTAFTER may have passed; nothing was applied. Send it "
+                     "again later",
+                     lost / 1ms);
+  }
+  // Before the write has its timestamp, since this thread may be held up at any point.
+  if (!open_deadline_ || deadline < *open_deadline_) {
+    open_deadline_ = deadline;
+    // A client may name any deadline, and a far one would overflow an Instant.
+    const Instant read_at = Now();
+    handlers_.on_deadline(now, read_at + (std::min(deadline, now + 24h) - clock_.Read().ts));
   }
   return kOk;
 }

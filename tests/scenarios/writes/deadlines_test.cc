@@ -190,6 +190,29 @@ TEST_P(LateLanding, StarvesNoReadThoughEveryWriteIsOverdue) {
   for (Pending<std::string>& read : reads) EXPECT_EQ(read.get(), "old");
 }
 
+TEST(Deadline, HoldsUpLatestReadsThoughTheTurnCameInItsVeryMicrosecond) {
+  TestCluster cluster({.nodes = 1, .settings = {.lease = 10s}, .node = {.trust_clock = true}});
+  TestNode& leader = cluster.leader();
+  cluster.RunFor(8s);
+  int exact = 0;
+  for (int i = 0; i < 5000 && exact < 3; ++i, cluster.RunFor(1ms)) {
+    SimStore::Trap slow(cluster.store(), Creates("log/", leader), Fate::kHold);
+    Commit commit = Write(OpKind::kPut, "k", std::to_string(i));
+    commit.not_after = leader.process().WallTime() + (i % 100) * 1us;
+    auto write = leader.SubmitAsync(commit);
+    cluster.RunFor(5ms);
+    auto read = leader.GetAsync("k");
+    cluster.RunFor(5ms);
+    slow.Release();
+    const Result<Receipt> receipt = write.get();
+    const std::string seen = read.get();
+    if (!receipt.ok()) continue;
+    exact += receipt->ts == commit.not_after;
+    ASSERT_EQ(seen, std::to_string(i));
+  }
+  EXPECT_EQ(exact, 3);
+}
+
 TEST(FirstLeader, CountsTheTimeThatItsSlowClockHasLostSinceInit) {
   TestCluster cluster({.nodes = 0});
   Commit booking = Write(OpKind::kPut, "k", "booked");
