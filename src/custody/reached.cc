@@ -2,36 +2,15 @@
 
 #include "base/async.h"
 #include "custody/rollback.h"
-#include "store/object_id.h"
+#include "log/listing.h"
 
 namespace varve {
 namespace {
 
-constexpr std::string_view kPrefix = "reached/";
 constexpr Duration kInterval = 1s;
 
-std::string ReachedName(ClusterId cluster, LogPosition position) {
-  return fmt::format("{}{:016x}-{:016x}-{:016x}-{:016x}", kPrefix, position.epoch.number,
-                     position.epoch.nonce, position.slot, cluster.value);
-}
-
-Task<Result<std::vector<LogPosition>>> ListReached(Store& store, ClusterId cluster) {
-  CO_ASSIGN_OR_RETURN(const auto objects,
-                      co_await store.List(std::string(kPrefix), "", Lane::kClient));
-  std::vector<LogPosition> positions;
-  for (const ObjectInfo& object : objects) {
-    const auto field = [&object](size_t index) {
-      return HexField(object.name, kPrefix.size() + 17 * index).value_or(0);
-    };
-    const LogPosition position{{static_cast<int64_t>(field(0)), field(1)},
-                               {static_cast<int64_t>(field(2))}};
-    if (ReachedName(cluster, position) == object.name) positions.push_back(position);
-  }
-  co_return positions;
-}
-
 Task<Status> Replace(Store& store, ClusterId cluster, LogPosition last) {
-  CO_ASSIGN_OR_RETURN(const auto positions, co_await ListReached(store, cluster));
+  CO_ASSIGN_OR_RETURN(const auto positions, co_await ListReached(store, cluster, Lane::kClient));
   std::vector<std::string> doomed;
   for (const LogPosition position : positions) {
     if (position.slot >= last.slot) co_return kOk;
@@ -56,8 +35,7 @@ Task<> KeepReached(Store& store, ClusterId cluster, LastLed last_led) {
 }
 
 Task<Status> CheckReached(Store& store, ClusterId cluster) {
-  if (NeedsLatches(store)) co_return kOk;
-  CO_ASSIGN_OR_RETURN(const auto positions, co_await ListReached(store, cluster));
+  CO_ASSIGN_OR_RETURN(const auto positions, co_await ListReached(store, cluster, Lane::kClient));
   for (const LogPosition position : positions) {
     CO_ASSIGN_OR_RETURN(const bool lost, co_await HasLost(store, cluster, position));
     if (!lost) continue;
@@ -66,7 +44,7 @@ Task<Status> CheckReached(Store& store, ClusterId cluster) {
         "{} was confirmed, but is missing from the store, which has lost records or was copied "
         "while in use. Put them back. To accept the loss of the last writes, stop all nodes and "
         "delete {} in the store",
-        RecordName(position), kPrefix);
+        RecordName(position), kReachedPrefix);
   }
   co_return kOk;
 }

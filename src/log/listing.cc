@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "store/object_id.h"
+
 namespace varve {
 namespace {
 
@@ -38,6 +40,26 @@ Task<Result<std::optional<Record>>> LastSoundRecord(Store& store, ClusterId clus
   }
   if (!collected) co_return std::nullopt;
   co_return Error{ErrorCode::kUnavailable, "the log was collected while it was being listed"};
+}
+
+std::string ReachedName(ClusterId cluster, LogPosition position) {
+  return fmt::format("{}{:016x}-{:016x}-{:016x}-{:016x}", kReachedPrefix, position.epoch.number,
+                     position.epoch.nonce, position.slot, cluster.value);
+}
+
+Task<Result<std::vector<LogPosition>>> ListReached(Store& store, ClusterId cluster, Lane lane) {
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await store.List(std::string(kReachedPrefix), "", lane));
+  std::vector<LogPosition> positions;
+  for (const ObjectInfo& object : objects) {
+    const auto field = [&object](size_t index) {
+      return HexField(object.name, kReachedPrefix.size() + 17 * index).value_or(0);
+    };
+    const LogPosition position{{static_cast<int64_t>(field(0)), field(1)},
+                               {static_cast<int64_t>(field(2))}};
+    if (ReachedName(cluster, position) == object.name) positions.push_back(position);
+  }
+  co_return positions;
 }
 
 }  // namespace varve

@@ -22,4 +22,9 @@ Task<Result<std::vector<EpochRecords>>> ListLog(Store& store, std::string after,
 Task<Result<std::optional<Record>>> LastSoundRecord(Store& store, ClusterId cluster,
                                                     const EpochRecords& records);
 
+// Where a leader leaves an empty object, named after a record that it confirmed a moment ago (L9).
+inline constexpr std::string_view kReachedPrefix = "reached/";
+std::string ReachedName(ClusterId cluster, LogPosition position);
+Task<Result<std::vector<LogPosition>>> ListReached(Store& store, ClusterId cluster, Lane lane);
+
 }  // namespace varve

@@ -377,9 +377,22 @@ void Tailer::GoBackTo(LogPosition position) {
 
 Task<Status> Tailer::LookBeyond() {
   const LogPosition missing = next_;
+  const auto extend = [&](Epoch epoch, Slot confirmed) {
+    reached_.epoch = std::max(reached_.epoch, epoch.number);
+    if (epoch == missing.epoch) reached_.slot = std::max(reached_.slot, confirmed);
+  };
+  TaskScope scope;
+  const auto noting = Start(scope, ListReached(store_, cluster_, Lane::kLog));
   CO_ASSIGN_OR_RETURN(
       const auto epochs,
       co_await ListLog(store_, RecordName({missing.epoch, missing.slot - 1}), Lane::kLog));
+  CO_ASSIGN_OR_RETURN(const std::vector<LogPosition> noted, co_await noting);
+  for (const LogPosition position : noted) extend(position.epoch, position.slot);
+  // In a copy of a store with latches, the last leader left a mark in place of a note.
+  if (const auto latches = named_latches(); latches && !NeedsLatches(store_) && next_ == missing) {
+    const Result<bool> marked = co_await IsMarked(store_, cluster_, *latches, missing.slot);
+    if (marked.ok() && *marked) extend(missing.epoch, missing.slot);
+  }
   for (const EpochRecords& records : epochs) {
     if (records.front() == missing) {
       CO_ASSIGN_OR_RETURN(Record record, co_await ReadListed(missing));
@@ -389,9 +402,7 @@ Task<Status> Tailer::LookBeyond() {
     CO_ASSIGN_OR_RETURN(const auto record, co_await LastSoundRecord(store_, cluster_, records));
     if (!record) continue;
     REACHED("tailer.record_beyond_tail");
-    reached_ = {std::max(reached_.epoch, record->position.epoch.number),
-                record->position.epoch == missing.epoch ? std::max(reached_.slot, record->confirmed)
-                                                        : reached_.slot};
+    extend(record->position.epoch, record->confirmed);
     if (has_gap()) break;
   }
   Deliver();
@@ -427,8 +438,7 @@ Task<Result<std::vector<Bytes>>> Tailer::StampUnconfirmed() {
 }
 
 std::optional<Latches> Tailer::last_latches() const {
-  if (!NeedsLatches(store_)) return std::nullopt;
-  return unconfirmed_.empty() ? delivered_latches_ : unconfirmed_.back().record.latches;
+  return NeedsLatches(store_) ? named_latches() : std::nullopt;
 }
 
 Slot Tailer::last_batch() const {

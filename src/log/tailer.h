@@ -60,8 +60,9 @@ class Tailer {
   // Reads some records from the store. Fails with kCorrupt if one is damaged or has been lost.
   Task<Result<Found>> Poll();
 
-  // Lists the log from the next slot on, in case that only seems to be unwritten (L6). If the log
-  // goes on, next() moves or has_gap() becomes true.
+  // Lists the log from the next slot on, and the leaders' notes of how far it reached, in case that
+  // slot only seems to be unwritten (L6). If the log goes on, next() moves or has_gap() becomes
+  // true.
   Task<Status> LookBeyond();
 
   // Whether the latches bear out that nothing had been confirmed from the next slot on.
@@ -126,6 +127,9 @@ class Tailer {
     Slot slot;
   };
 
+  std::optional<Latches> named_latches() const {
+    return unconfirmed_.empty() ? delivered_latches_ : unconfirmed_.back().record.latches;
+  }
   bool LosesGround();
   Record TakeFirstAhead();
   Extent reached() const;

@@ -23,6 +23,8 @@ TEST(LongHandover, KeepsTheLeaseUntilItsLastRecord) {
 
   EXPECT_EQ(Outcome(write.get()), "OK");
   EXPECT_EQ(Outcome(handover.get()), "OK");
+  // The verdict goes out a moment before its leader steps down.
+  cluster.WaitUntil([&] { return !leader.view()->leading; }, "the epoch's end");
   EXPECT_EQ(cluster.leader().name(), heir.name());
 }
 
