@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 
+#include "base/result.h"
 #include "base/types.h"
 #include "layers/cluster_state.h"
 #include "layers/manifest.h"
@@ -39,6 +40,7 @@ struct Freshness {
   struct OwnDate {
     Instant asked_at;
     Timestamp date;
+    std::optional<Error> failure;  // Of the last request, if that was a later one.
   };
   std::optional<OwnDate> own_date;  // Set once the cluster is seen to have deputies.
 

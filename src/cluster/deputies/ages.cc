@@ -22,6 +22,7 @@ Task<> KeepAgesDated(NodeContext& node) {
     const Result<bool> answer = co_await store.Exists(std::string(kIdentityName), Lane::kLog)
                                     .OrAt(asked_at + kStorePatience, TimedOut());
     if (!answer.ok()) {
+      node.replica.FailOwnDate(answer.error());
       co_await SleepUntil(asked_at + kRetryPause);
       continue;
     }

@@ -28,7 +28,7 @@ TEST_F(WithDeputies, OpenBugAFollowerThatHasLostTheStoreRefusesAges) {
   EXPECT_EQ(other().Get("k", When::Ago(2s)), "old");
   other().CutOffFromStore();
   EXPECT_EQ(other().Get("k"), "old");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(other().Get("k", When::Ago(2s)), "old"), "LAGGING");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(other().Get("k", When::Ago(2s)), "old"), "UNAVAILABLE");
 }
 
 }  // namespace

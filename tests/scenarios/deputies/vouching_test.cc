@@ -98,6 +98,17 @@ TEST_F(Vouching, TheSettingTurnsThemOffAndOn) {
 }
 
 // Only the store's clock has run on, and the deputies know nothing of it.
+TEST_F(Vouching, AnAgeBlamesTheStoreOnAFollowerThatHasLostOnlyThat) {
+  cluster_.RunFor(2s);
+  cluster_.store().SetCutOff(other().name(), true);
+  EXPECT_EQ(other().Get("k", When::Ago(1s)), "UNAVAILABLE");
+  EXPECT_EQ(other().Get("k"), "old");
+  cluster_.store().SetCutOff(other().name(), false);
+  EXPECT_EQ(other().Get("k", When::Ago(1s)), "old");
+  cluster_.store().SetStalled(true);
+  EXPECT_EQ(other().Get("k", When::Ago(1s)), "LAGGING");
+}
+
 TEST_F(Vouching, AgesAndDatesAllowForAFreezeOfEveryNode) {
   cluster_.RunFor(20s);
   cluster_.Put("k", "new");
