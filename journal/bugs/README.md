@@ -14,7 +14,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A small store can be full again just after it has room](full-again-just-after-room.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [Valkey GLIDE cannot be given several nodes' addresses](glide-refuses-several-addresses.md) | open | none |
-| [Finds in the last fixes to clients, tools and starts](last-finds-in-tools-and-starts.md) | open | none yet |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [Defences that only a private network supplies](missing-defences.md) | open. Each needs a new feature, and none was tried. | none yet |
@@ -51,6 +50,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An age left out a freeze, if the lead changed at the thaw during a dispute](age-after-takeover-in-a-dispute.md) | fixed | one more field in the cluster's state. |
 | [An age left out a freeze of the leader that nobody took over from](age-after-whole-cluster-freeze.md) | fixed | In a directory, each get by which an idle leader proves its lead also touches a folder. A store's clock that jumps forward by over 2 s stops ages there. |
 | [At a cold start, an age is counted before the first batch says that it cannot be](age-before-the-first-batch.md) | fixed | if a new leader's first batch takes several records, a read by age may wait for the last of them |
+| [With deputies, a follower that has lost only the store says that it lags](age-blames-lag-for-a-lost-store.md) | fixed | none |
 | [The simulator's check of ages missed a step before a freeze](age-check-misses-a-step.md) | fixed; the answer was right | none |
 | [An age was too young by a step of the clock](age-counts-an-unlogged-step.md) | fixed before its release | none |
 | [A follower counted an age from the first records of a leader that had thawed](age-from-a-thawed-leaders-log.md) | fixed | on a follower with no trusted clock and no reply from its leader, an age waits for four records, where it waited for one or two. With an idle leader and the default lease that is up to 1 s. A slow store adds about ten of its requests, so at 0.3 s such an age gets `LAGGING`. |
@@ -63,6 +63,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An age was refused just after a change of leader](ages-wait-for-evidence.md) | fixed before its release | a new leader lists about a second of the log, where it listed one record; an age that the clocks leave in doubt gets `ERR` after 2.5 s |
 | [A store that rounds its dates up disputed every leader's clock](amazon-rounds-dates-up.md) | fixed before its release, but never run on Amazon S3 | on Amazon's S3, a slow clock can go unnoticed for 1 s more, and dates beside a crash are refused for 1 s longer |
 | [`repin` raised a refusal after it had been applied](applied-repin-reported-refused.md) | fixed | none |
+| [The audit blamed a failover for a date that a later outage left unsettled](audit-blames-a-failover-for-an-outage.md) | fixed, in the audit | none |
 | [A backup that ended during a restore deleted what the restore needed](backup-during-restore.md) | fixed | none |
 | [Backups kept getting `FULL` in a store that was under half full](backup-needs-more-room.md) | fixed, at [the second attempt](backup-step-runs-without-reserve.md) | a backup store holds 64 KiB of filler, and up to four times its manifest |
 | [Backups built on a blob that was cut short](backup-onto-truncated-object.md) | fixed | none |
@@ -72,6 +73,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A backup store refused the cluster that made its newest backup](backup-refuses-its-own-cluster.md) | fixed | none |
 | [After an upgrade from 0.1.0, `backup` spun for a whole retention](backup-spins-after-upgrade.md) | fixed | none |
 | [A backup in little room runs without its reserve](backup-step-runs-without-reserve.md) | fixed. Half of it came with [a fix](backup-needs-more-room.md). | the filler is in eight pieces, and is listed before and after each copy and before each step |
+| [One 503 left a backup that succeeded with no voucher](backup-with-no-voucher.md) | fixed | one more manifest and root for each voucher that fails |
 | [A node replaced a good certificate with one that peers refuse](bad-renewal-replaces-good-certificate.md) | fixed, if a peer answers | a new authority takes three steps, or a restart. A renewal takes 2 s longer. |
 | [The benchmark overwrote real rows](bench-overwrites-real-keys.md) | fixed | a load onto an earlier run's rows first reads them all |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | fixed | one more request for each blob, while even the quickest takes over 0.6 s |
@@ -104,6 +106,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A cut-off follower on a far store refuses reads by age](cut-off-follower-refuses-ages.md) | fixed | none |
 | [A damaged delta in the middle of a chain was found only by chance](damaged-delta-found-by-chance.md) | fixed | while its lists are over 32 KiB, a leader sends one more get a second, and reads at most about 1 MiB a second |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | fixed | a date waits about a second for its evidence, so one in the log's last 2 s needs a leader. A new leader lists one record. |
+| [A date inside an outage of the store got LAGGING just after it ended](date-refused-as-an-outage-ends.md) | fixed | a node that lags but is applying the log holds such a read for up to 3.5 s, where it refused it at once |
 | [Beside a crash, a date lacked acknowledged writes or was refused](date-refused-beside-a-crash.md) | fixed, but for [stores that list whole seconds](dates-that-are-not-exact.md) | about 20 bytes in each batch, and a list in the state |
 | [A date or an age showed a write that landed long after it](date-shows-write-that-landed-later.md) | fixed, but for [writes that land within 0.5 s](dates-that-are-not-exact.md) | a line of the calendar for each late batch |
 | [Two steps of the clock made every date between them unreadable](dates-between-two-steps.md) | fixed | the cluster's state has one more added field, of at most 16 spans. |
@@ -197,12 +200,14 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A signal handler's `TimeoutError` gave wrong answers, or was swallowed](handlers-timeout-taken-for-the-sockets.md) | fixed, but for a handler that runs inside a finalizer, whose exceptions Python drops | none |
 | [A handover dated a batch by a clock that had just leapt](handover-dates-by-a-leap.md) | fixed before its release | if a leader's clock has ever leapt, dates beside its last batches can get `ERR` |
 | [After a handover on a slow store, dates show the last writes too soon](handover-dates-writes-early.md) | fixed | a handover under load stops writes for one commit longer, which is three requests on MinIO |
+| [A leader that finds no successor drains for up to 8 s](handover-lengthens-a-drain.md) | fixed | such a leader's clients have only 2 s after the wait for a successor, where they had 5 |
 | [A leader with tiny queues drops healthy followers](healthy-follower-dropped-for-a-roster.md) | fixed | none |
 | [With deputies, `status` said healthy while the store was down](healthy-while-no-write-commits.md) | fixed | none |
+| [`status` says healthy while one folder of the store takes no writes](healthy-while-uploads-fail.md) | fixed | while a folder refuses, a node sends it one create and one delete a second, or fewer for objects of over 8 MiB |
 | [On a MinIO 0.95 s away, a write to an idle cluster got UNKNOWN](heartbeats-bunch-on-a-slow-store.md) | fixed before its release | none |
 | [A write that was held after a pause could take over 4 s](held-write-outlasts-four-seconds.md) | fixed | such a write has up to 0.75 s less to get its verdict |
 | [A leader that missed the newest roots left a store on which no node started](hidden-root-outranks-later-ones.md) | fixed | on S3 servers other than Amazon's, a create, a listing and a delete for each checkpoint, and up to one listing in 2 s for each node |
-| [With MinIO's drives away in turn, `restore` gave an older backup as the latest](hidden-root-restores-an-older-backup.md) | fixed, unless the backup that stopped was run with 0.3.0 or earlier, after one of this release | one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it. Each root takes about seven more small requests. After a backup that stopped as it committed, or one of an earlier release, `backup` and `restore --at LATEST` wait 2.3 s, and fail while a drive is away |
+| [With MinIO's drives away in turn, `restore` gave an older backup as the latest](hidden-root-restores-an-older-backup.md) | fixed, unless the backup that stopped was run with 0.3.0, and drives hid from it the voucher of the one before, but not its root or manifest | one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it. Each root takes about seven more small requests. After a backup that stopped as it committed, or one of an earlier release, `backup` and `restore --at LATEST` wait 2.3 s, and fail while a drive is away |
 | [`init`, `restore` and `backup` replaced a store that absent drives hid](hidden-store-taken-for-empty.md) | fixed, but open where a proxy hides every sign that the server is MinIO | no store is made in MinIO while one of its drives is away. Behind a proxy that drops MinIO's headers, even a lone drive needs `admin:StorageInfo`. |
 | [HISTORY stopped at 100,000 versions with no sign](history-stops-silently.md) | fixed | none |
 | [The horizon moved a moment early after a change of leader](horizon-early-after-handover.md) | fixed | The cluster's state gains a list of up to 16 spans. For one retention after a change of leader, the horizon trails further by the time that was made up: usually a few milliseconds, and at most 1 s for each change. |
@@ -219,14 +224,16 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`import` dropped a character after a line break in a quoted cell](import-drops-mark-inside-cell.md) | fixed | none |
 | [`import` dropped rows that resembled the header, and stored decoration as keys](import-guesses-what-is-data.md) | fixed | some files that used to pass now stop with a message, and need one option. Importing a million rows takes the same CPU time, about 1 s. |
 | [An import from a quiet pipe never reported a failure](import-hangs-on-quiet-pipe.md) | fixed | none |
+| [`import` committed nothing while rows trickled in](import-holds-rows-that-trickle.md) | fixed | a slow pipe makes about a commit a second |
 | [`import` overwrote or dropped rows, and exited with 0](import-judges-rows-by-one-cell.md) | fixed for these files. [A line that is written just like the data](import-stores-words-as-keys.md) still passes. | some sound files now need `keep`, such as one whose first column can hold `Total`. In a pipe, a row after a blank line waits for the next line. |
 | [The last line of an import had no timestamp, or a misleading count](import-last-line.md) | fixed | `import` remembers up to a million hashes of keys, about 18 MB |
 | [Over a narrow link an import timed out its own commits](import-narrow-link.md) | fixed | an import starts with 2 commits under way, and reaches 16 after three round trips |
 | [A suspended import sent a commit again after its token had expired](import-resends-after-stop.md) | fixed | a commit that has been in doubt for 60 s is given up |
 | [One node with no room for clients stopped every import](import-stops-at-busy-node.md) | fixed | none |
-| [`import` stores another header, or free text, among keys that are words](import-stores-words-as-keys.md) | fixed where the line names the key column, or differs from the keys. Elsewhere no reader can tell. | a real key that is its column's name in another case, such as `ID` under `id`, takes `--headers keep` |
+| [`import` stopped at plain rows that 0.3.0 read rightly](import-stops-at-plain-rows.md) | fixed. It came with the fixes for [a second table](import-takes-a-table-of-other-names.md) and [a second header](import-stores-words-as-keys.md). | a header with only a faint sign is stored as a row again, and so are its table's rows until one repeats a key |
+| [`import` stores another header, or free text, among keys that are words](import-stores-words-as-keys.md) | fixed where the line is set apart, or differs from the keys. Elsewhere no reader can tell. | a real row that looks so takes `--headers keep` |
 | [`import` took a second table with other names for rows of the first](import-takes-a-table-of-other-names.md) | fixed where a gap or a Markdown rule sets it apart. [The rest](import-stores-words-as-keys.md) has no sign. | a real row that looks so takes `--headers keep` |
-| [A row of a failed import landed on a newer value](import-writes-after-it-has-exited.md) | fixed | a failed import exits up to about 9 s later, and more on a narrow link |
+| [A row of a failed import landed on a newer value](import-writes-after-it-has-exited.md) | fixed | an import that fails, or is stopped with a commit unanswered, exits up to about 9 s later, and more on a narrow link |
 | [An incremental backup asked for more than a node's buffers hold](incremental-backup-never-fits.md) | fixed | none |
 | [`init --if-needed` passed a restore that had not finished](init-passes-unfinished-restore.md) | fixed | none |
 | [The installed manual had dead links](installed-manual-has-dead-links.md) | fixed | about 3 MB more in `share/doc/varve` |
@@ -263,8 +270,10 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The lease runs out in the middle of a handover](lease-lapses-within-a-handover.md) | fixed | none |
 | [A killed backup's leftovers kept every later one from fitting](leftovers-wedge-backup-store.md) | fixed | A backup that runs out of room beside leftovers copies its rows twice. |
 | [A reset of a deputy's link ends fresh reads in a stall](link-reset-ends-reads-in-stall.md) | fixed | none |
+| [A new node exited while absent drives hid a part of its store](listed-id-ends-a-start.md) | fixed | on MinIO, a new node takes 3 s longer to exit if its store has really lost its id, and waits while a drive is away |
 | [A backup in little room could push out a sound one before it met damage](little-room-drops-sound-backup.md) | fixed | a backup that runs out of room, and would push one out, first reads the whole store |
 | [After a long pause, a loader that kept its socket full was refused for as long as it went on](loader-refused-to-its-end.md) | fixed | A write that began over 8 MiB behind what the node's socket held is no longer taken for late. |
+| [The test of a locked slot sometimes locked an acknowledged record](locked-slot-test-locks-a-second-copy.md) | fixed | none |
 | [A running client is locked out once all its nodes advertise other names](login-locks-client-out.md) | fixed. It came with the fix of [a worse bug](status-page-gives-password-away.md). | none |
 | [A lone node that is told to stop refuses the reads that it has received](lone-node-retires-before-it-drains.md) | fixed | a lone node gives up the lead after its drain, which may take 5 s |
 | [The node broke a sound connection, and the client sent its pipeline again](long-pipeline-applies-four-times.md) | fixed | one connection may hold a quarter of `--client-buffers` in unread requests, not 64 MiB |
@@ -280,6 +289,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Writes went to database 0 after a SELECT that was not a number](malformed-select-writes-database-0.md) | fixed | none |
 | [A node's memory grew without bound under steady load](memory-grows-under-steady-load.md) | fixed | about 1% of a node's CPU in the main job, and about a tenth more for a `GET` of 1 MB. The page pool's lock is taken 20 to 40 times as often. |
 | [A connection that MinIO had timed out was used again](minio-dead-connection.md) | fixed | The idle connections of one class of requests are closed after such an answer. |
+| [MinIO denies an upload by chance, and the key is blamed](minio-denies-an-upload-by-chance.md) | fixed | An upload that the key really may not make is sent four times, so its error comes up to 0.2 s and three requests later. |
 | [Writes under way when MinIO's drive vanished were acknowledged, and lost](minio-drive-vanishes-under-create.md) | fixed | On every S3 server but Amazon's, each create is followed by a get, which used to run beside it. A write takes one more round trip to the store. |
 | [A record was acknowledged though MinIO's disk had failed its sync](minio-failed-sync-acknowledged.md) | fixed | on S3 servers other than Amazon's, a second write after each root, beside the reading of the id |
 | [MinIO on several drives showed objects that it had not kept](minio-half-written-object.md) | fixed | MinIO with parity on half of its drives is refused until its parity is lowered. |
@@ -305,6 +315,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A number with a leading zero was read as octal](octal-number-options.md) | fixed | hexadecimal and negative numbers are refused in options |
 | [A node served an empty cluster in place of its own](old-cache-new-cluster.md) | fixed | one synced write of a small file at each start. To move a node to an unrelated cluster, or to a second restore of the same backup, delete `confirmed` in its cache directory. |
 | [A replaced cluster took its backup store back](old-cluster-taken-back.md) | fixed | A cluster that release 0.1.0 restored is refused by a store whose newest backup names another cluster. |
+| [A leader of 0.3.0 ignored a new node's deadlines](old-leader-ignores-deadlines.md) | fixed | while 0.3.0 leads, such a change that is late gets `OVERLOADED` and not `LATE`, unless it is a write with no token |
 | [On a slow store, an unreachable leader won its own handover again and again](old-leader-wins-its-handover.md) | fixed | if a named successor fails on a slow store, the others wait nine requests' time, not a lease. The old leader waits an eighth of a lease and twelve requests more. |
 | [A node that outlived its store destroyed the cluster restored there](old-node-on-restored-store.md) | fixed | one get beside each create (in parallel, so a commit waits no longer than for its create), one before each delete, two around each root, and one a second on each node |
 | [A deposed leader answered an old question with its successor's proof](old-question-new-proof.md) | fixed, and never released | one comparison for each question |
@@ -433,6 +444,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [SET with an expiry was queued, and the rest of its transaction applied](set-with-expiry-half-applies-transaction.md) | fixed | none |
 | [A pin that forked processes shared was lost, or left behind](shared-pin-gaps.md) | fixed | a test of a flag for each row of a Python scan; a connection for removing a pin after the last child |
 | [Short freezes added up in reads by age, if the lead changed between them](short-freezes-add-up-across-leaders.md) | fixed | none |
+| [A shortened log is sealed, though the store's own note shows the loss](short-log-sealed-despite-its-note.md) | fixed | one more listing in an election without latches, beside the listing of the log |
 | [After a short pause, bulk loaders slowed a node's writes 300 times](short-pause-collapses-bulk-load.md) | fixed | with over a quarter of `--client-buffers` in use, a close behind a large backlog is seen only when its writes have begun to run |
 | [A large write outlived its client's timeout in a pause of under 1 s](short-pause-hides-a-timeout.md) | fixed | after a pause of 0.5 s, the writes of a connection with 16 KiB unread wait 0.25 to 1 s |
 | [Pauses of the leader still used up pins and the retention](short-pauses-use-up-pins.md) | fixed | history is kept for up to a second longer after each standstill |
@@ -442,6 +454,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [SIGHUP killed a node silently](sighup-kills-silently.md) | fixed | none |
 | [The simulator let the product excuse its own doubt of the time](simulator-excused-needless-doubt.md) | fixed | none |
 | [Dates of a dispute were served wrongly once the clocks had been slewed right](slewed-dispute-is-forgotten.md) | fixed | if the cluster's clock moves by over 0.1 s during a dispute, those dates stay refused, even where it was the store's clock that was wrong. |
+| [A slot that is locked during a campaign holds it up for 10 s](slot-locked-during-a-campaign.md) | fixed | A record that lands during a campaign is left out if it is unmarked and the store is slow to show it. It was never acknowledged, and the node that took its writes sends them again. |
 | [A slow burst widened a follower's link window](slow-burst-widens-link-window.md) | fixed | after a long wait for a reply, the window takes a few round trips to grow again |
 | [One slow clock at a backup put every restored cluster ahead, with no way back](slow-clock-at-backup.md) | fixed | After a backup on a slow clock, the operator must back up again or tell `restore`. |
 | [With two nodes on S3, one slow clock drags the cluster's back](slow-clock-drags-two-nodes.md) | fixed | none |
@@ -495,6 +508,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A token expired before its write had landed](token-expires-in-a-stall.md) | fixed | tokens are kept longer by the length of each stall |
 | [A copy of a write could outlive its token inside a node](token-outlived-in-node.md) | fixed | a token's row is kept for 210 s, not 105 |
 | [The configuration file was not read as TOML](toml-misread.md) | fixed | the build needs toml++, and text without quotes is now refused |
+| [A tool kept another cluster's referral, and then exited in a short outage](tool-follows-another-clusters-referral.md) | fixed. It came with [the fix that lets tools follow renamed nodes](login-locks-client-out.md). | none |
 | [`backup` and `restore` exited with 2 as one drive of MinIO returned and another left](tools-blame-the-store-as-drives-change.md) | fixed | on any S3 server but Amazon's, the tools take 3 s to refuse a mistyped bucket. With several drives they take 2.3 s to refuse an unsafe store. Both exit with 1 if MinIO has a drive away, or withholds its list |
 | [The tools gave up when five neighbouring nodes were silent](tools-give-up-on-lost-zone.md) | fixed | a retry waits up to 2 s for all nodes to be asked |
 | [The tools never learned of nodes that joined](tools-miss-new-nodes.md) | fixed | each tool makes one short connection every 2 s |
@@ -502,6 +516,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [The keys that a transaction wrote were copied outside every budget](transactions-pass-memory-limit.md) | fixed | a transaction that writes many keys may wait for memory, and get OVERLOADED after 3 s |
 | [A large read ran out of time when its tables were collected under it](tripped-read-runs-out-of-time.md) | fixed for reads of keys | none |
 | [The simulator noted a held task's time by the wrong clock](troubles-noted-too-short.md) | fixed | none |
+| [A `LATEST` read misses a write whose turn came in its deadline's own microsecond](turn-at-the-very-deadline.md) | fixed | none |
 | [On a narrow link to the store, a candidate never finished its twins](twins-outlast-a-narrow-uplink.md) | fixed | A candidate compresses the records that it adopts. It gives up a try that hangs 32 s later for each MiB of them. The S3 client still drops a silent request after 10 s. |
 | [Two backups at once could destroy their store on MinIO](two-backups-replace-a-root.md) | fixed, unless drives hide objects and MinIO gives no sign of it | about 20 more small requests for each root of a backup, with three readings of its manifest, and one more root after a race. While a drive is away, a backup store keeps its garbage, and each backup exits with 1 though it is saved. On a MinIO with several drives, each sweep waits 2.3 s. A backup makes one sweep, and one more for each root. |
 | [Two faults of clocks in one second gave a wrong date or age](two-clock-faults-in-a-second.md) | fixed before its release, but for what no server can tell | after a long freeze of the leader, short ages wait about 1 s |
