@@ -53,9 +53,8 @@ Action DefineBackup(CLI::App& command) {
   AddDuration(command, "--save-every", options->backup.save_every,
               "How often a store's first backup saves its progress");
   return [options]() -> Status {
-    EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->to));
-    return BlameSettings(loop, *store, loop.Run(BackUpAndReport(*store, *options)));
+    return BlameSettings(*store, RunTask(BackUpAndReport(*store, *options)));
   };
 }
 

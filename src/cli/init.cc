@@ -76,9 +76,8 @@ Action DefineInit(CLI::App& command) {
       ->type_name("DIR");
   command.add_flag("--wait", options->wait, "Wait for a store that is down, as serve does");
   return [options]() -> Status {
-    EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));
-    return BlameSettings(loop, *store, loop.Run(Init(*store, *options)));
+    return BlameSettings(*store, RunTask(Init(*store, *options)));
   };
 }
 

@@ -23,8 +23,8 @@ struct Options {
   bool list = false;
 };
 
-Status List(EventLoop& loop, Store& backups) {
-  ASSIGN_OR_RETURN(const BackupList list, loop.Run(ListBackups(backups)));
+Status List(Store& backups) {
+  ASSIGN_OR_RETURN(const BackupList list, RunTask(ListBackups(backups)));
   for (const Timestamp ts : list.timestamps) {
     fmt::print("{} {}\n", ts,
                absl::FormatTime("%FT%TZ", absl::FromUnixMicros(ts.value), absl::UTCTimeZone()));
@@ -32,13 +32,14 @@ Status List(EventLoop& loop, Store& backups) {
   return list.complete;
 }
 
-Status RestoreAndReport(EventLoop& loop, Store& backups, const Options& options) {
+Status RestoreAndReport(Store& backups, const Options& options) {
   if (options.store.url.empty()) return Error{ErrorCode::kInvalid, "--store is required"};
   ASSIGN_OR_RETURN(const auto store, OpenStore(options.store));
-  const Identity identity{.id = {loop.Random()}, .secret = NewSecret(), .no_old_peers = Done{}};
+  const Identity identity{
+      .id = {EventLoop().Random()}, .secret = NewSecret(), .no_old_peers = Done{}};
   ASSIGN_OR_RETURN(
       const RestoreReport report,
-      BlameSettings(loop, *store, loop.Run(Restore(backups, options.restore, *store, identity))));
+      BlameSettings(*store, RunTask(Restore(backups, options.restore, *store, identity))));
   fmt::print("Restored {} rows at timestamp {} as cluster {:016x} in {}.\n",
              client::FormatCount(report.rows), report.ts, identity.id.value, options.store.url);
   return kOk;
@@ -61,11 +62,9 @@ Action DefineRestore(CLI::App& command) {
                    "The old cluster's clock was right, though its newest backup found it ahead");
   command.add_flag("--list", options->list, "Only print the backups' timestamps");
   return [options]() -> Status {
-    EventLoop loop;
     ASSIGN_OR_RETURN(const auto backups, OpenStore(options->from));
-    return BlameSettings(
-        loop, *backups,
-        options->list ? List(loop, *backups) : RestoreAndReport(loop, *backups, *options));
+    return BlameSettings(*backups,
+                         options->list ? List(*backups) : RestoreAndReport(*backups, *options));
   };
 }
 

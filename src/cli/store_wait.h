@@ -60,11 +60,11 @@ inline Task<Error> BlameBucket(Store& store, Error error) {
 
 // Makes it the user's mistake if a command has failed because the store refuses its settings.
 template <typename T>
-Result<T> BlameSettings(EventLoop& loop, Store& store, Result<T> result) {
+Result<T> BlameSettings(Store& store, Result<T> result) {
   if (!result.Is(ErrorCode::kUnavailable)) return result;
   const Refusal refusal = store.TakeRefusal();
   if (refusal == Refusal::kNone) return result;
-  if (refusal == Refusal::kBucket) return loop.Run(BlameBucket(store, result.error()));
+  if (refusal == Refusal::kBucket) return RunTask(BlameBucket(store, result.error()));
   return Error{ErrorCode::kInvalid, result.error().message};
 }
 

@@ -53,9 +53,8 @@ Action DefineTakeover(CLI::App& command) {
       "--store-has-moved", options->given.store_has_moved,
       "This copy replaces the store that it was made from, which no node will use again");
   return [options]() -> Status {
-    EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));
-    return BlameSettings(loop, *store, loop.Run(TakeOverAndReport(*store, *options)));
+    return BlameSettings(*store, RunTask(TakeOverAndReport(*store, *options)));
   };
 }
 

@@ -18,10 +18,8 @@ Action DefineVerify(CLI::App& command) {
   AddStoreOption(command, options->url)->required();
   return [options]() -> Status {
     using client::FormatCount;
-    EventLoop loop;
     ASSIGN_OR_RETURN(const auto store, OpenStore(*options));
-    ASSIGN_OR_RETURN(const VerifyReport report,
-                     BlameSettings(loop, *store, loop.Run(Verify(*store))));
+    ASSIGN_OR_RETURN(const VerifyReport report, BlameSettings(*store, RunTask(Verify(*store))));
     for (const auto& [name, problem] : report.damaged) fmt::print("{}\n", problem);
     fmt::print("Checked {} roots, {} log records, {} tables of {} rows, and {} large values.\n",
                FormatCount(report.roots), FormatCount(report.records), FormatCount(report.tables),

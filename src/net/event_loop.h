@@ -13,6 +13,7 @@
 #include <thread>
 #include <vector>
 
+#include <absl/cleanup/cleanup.h>
 #include <boost/intrusive/list.hpp>
 
 #include "base/executor.h"
@@ -90,7 +91,8 @@ class EventLoop final : public Executor {
     const Enter enter(*this);
     std::promise<T> result;
     finished_ = false;
-    tasks().Spawn(Finish(std::move(task), result));
+    TaskScope scope;
+    scope.Spawn(Finish(std::move(task), result));
     while (!finished_) Turn();
     return result.get_future().get();
   }
@@ -186,11 +188,22 @@ class EventLoop final : public Executor {
   bool stopped_ = false;
 };
 
+namespace internal {
+
+template <typename T>
+Task<T> ThenCancelTheRest(Task<T> task) {
+  const absl::Cleanup cancel = [] { Executor::Current().tasks().Cancel(); };
+  co_return co_await task;
+}
+
+}  // namespace internal
+
 // Runs one task to its end on this thread, in a loop of its own. Streams and listeners must not
-// outlive the task.
+// outlive the task. What it leaves in the loop's tasks() is cancelled the moment that it ends, and
+// not at the end of that turn, so those may use what it owns.
 template <typename T>
 T RunTask(Task<T> task) {
-  return EventLoop().Run(std::move(task));
+  return EventLoop().Run(internal::ThenCancelTheRest(std::move(task)));
 }
 
 }  // namespace varve

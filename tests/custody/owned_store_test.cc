@@ -5,6 +5,7 @@
 #include "base/envelope.h"
 #include "catalog/identity.h"
 #include "catalog/roots.h"
+#include "net/event_loop.h"
 #include "sim/world/sandbox.h"
 
 namespace varve::sim {
@@ -59,6 +60,65 @@ TEST_F(OwnedStoreTest, OutlastsAnIdThatCannotBeRead) {
     EXPECT_TRUE(Create("log/a").Is(ErrorCode::kUnavailable));
   }
   EXPECT_TRUE(Create("log/a").ok());
+}
+
+// Answers its one Get when it is told to, and counts the calls that come once it counts as gone.
+struct HeldStore : Store {
+  Future<Result<Bytes>> Get(std::string /*name*/, GetOptions /*options*/) override {
+    return id.future();
+  }
+  Future<Status> Create(std::string /*name*/, Bytes /*bytes*/, Lane /*lane*/) override {
+    return Count<Done>();
+  }
+  Future<Status> CreateOnce(std::string /*name*/, Bytes /*bytes*/) override {
+    return Count<Done>();
+  }
+  Future<Status> Delete(std::vector<std::string> /*names*/) override { return Count<Done>(); }
+  Future<Result<Copies>> Overwrite(std::string /*name*/, Bytes /*bytes*/) override {
+    return Count<Copies>();
+  }
+  Future<Result<bool>> Exists(std::string /*name*/, Lane /*lane*/) override {
+    return Count<bool>();
+  }
+  Future<Result<std::vector<ObjectInfo>>> List(std::string /*prefix*/, NameRange /*range*/,
+                                               Lane /*lane*/) override {
+    return Count<std::vector<ObjectInfo>>();
+  }
+
+  template <typename T>
+  Future<Result<T>> Count() {
+    if (gone) ++late_calls;
+    return Promise<Result<T>>().future();
+  }
+
+  Promise<Result<Bytes>> id;
+  bool gone = false;
+  int late_calls = 0;
+};
+
+// Ends in the turn in which the store answers a request that it has given up, and just before.
+Task<> AbandonAndEnd(HeldStore& store, std::function<Future<Status>(Store&)> request) {
+  OwnedStore owned(store, kIdentityName, {1});
+  std::ignore = request(owned);
+  const Promise<Done> stop;
+  Executor::Current().Post([&] {
+    stop.Set({});
+    store.id.Set(Seal({}, kIdentityName, Identity{{1}}));
+  });
+  co_await stop.future();
+  store.gone = true;
+}
+
+TEST(OwnedStoreAtExit, ACreateEndsWithTheProgramsTask) {
+  HeldStore store;
+  RunTask(AbandonAndEnd(store, [](Store& owned) { return owned.Create("a", {}, Lane::kLog); }));
+  EXPECT_EQ(store.late_calls, 0);
+}
+
+TEST(OwnedStoreAtExit, ADeleteEndsWithTheProgramsTask) {
+  HeldStore store;
+  RunTask(AbandonAndEnd(store, [](Store& owned) { return owned.Delete({"a"}); }));
+  EXPECT_EQ(store.late_calls, 0);
 }
 
 }  // namespace
