@@ -1,5 +1,7 @@
 // Once a write's NOTAFTER has passed for its client, no read shows it absent and is then proved
 // wrong.
+#include <gtest/gtest-spi.h>
+
 #include "base/limits.h"
 #include "tests/scenarios/stories.h"
 
@@ -247,6 +249,101 @@ void ExpectRefusalAfterAnUndatedStep(bool still_fast) {
 TEST(NextLeader, CountsTheTimeLostSinceAStepThatWasNeverDated) {
   ExpectRefusalAfterAnUndatedStep(/*still_fast=*/true);
   ExpectRefusalAfterAnUndatedStep(/*still_fast=*/false);
+}
+
+// The first restart makes up for the outage by a step, which the second takes for a gain on the store.
+TEST(NextLeader, OpenBugTakesAnUndatedStepForLostTimeIfItsOwnClockIsFast) {
+  TestCluster cluster({.nodes = 1, .node = {.clock = {.wall_offset = 1h}}});
+  TestNode& node = cluster.leader();
+  cluster.RunFor(5s);
+  node.Kill();
+  cluster.RunFor(20s);
+  node.Restart();
+  cluster.WaitUntil([&] { return node.view() && node.view()->applied_ts() > World::kGenesis + 20s; },
+                    "the first batch");
+  node.Kill();
+  node.Restart();
+  Commit booking = Write(OpKind::kPut, "k", "booked");
+  booking.not_after = cluster.Put("k", "old") + 5s;
+  const std::string outcome = Outcome(node.Submit(booking));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "OK"), "OVERLOADED");
+}
+
+class SlowReplies : public testing::Test {
+ protected:
+  SlowReplies() {
+    cluster_.store().conditions().dates = StoreDates::kWholeSeconds;
+    cluster_.RunFor(8s);
+  }
+
+  // A reply that is held brings a date that is as much out of date.
+  void HoldReplies(Duration hold) {
+    StoreConditions& conditions = cluster_.store().conditions();
+    conditions.least_latency = conditions.most_latency = hold + 1ms;
+    cluster_.store().StepWallClock(std::exchange(hold_, hold) - hold);
+  }
+
+  Commit Booking(Duration left) {
+    Commit commit = Write(OpKind::kPut, "k", "booked");
+    commit.not_after = leader_.view()->EstimateTime(leader_.process().Now()).ts + left;
+    return commit;
+  }
+
+  // No clock of the leader's machine shows it.
+  void Freeze(Duration time) {
+    leader_.FreezeWithClock();
+    cluster_.RunFor(time);
+    leader_.process().StepWallClock(-time);
+    leader_.Thaw();
+  }
+
+  TestCluster cluster_{{.nodes = 1, .settings = {.lease = 10s}}};
+  TestNode& leader_ = cluster_.leader();
+  Duration hold_{};
+};
+
+TEST_F(SlowReplies, AreNotTakenForLostTime) {
+  HoldReplies(3s);
+  cluster_.RunFor(20s);
+  HoldReplies(0s);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(Outcome(leader_.Submit(Booking(2s))), "OK");
+  EXPECT_EQ(EpochOf(leader_), 1);
+}
+
+TEST_F(SlowReplies, HideNoFreezeOnceTheyAreOver) {
+  HoldReplies(3s);
+  cluster_.RunFor(70s);
+  const Commit booking = Booking(4s);
+  Freeze(4s + kDeadlineSlack);
+  HoldReplies(0s);
+  cluster_.RunFor(3500ms);
+  EXPECT_EQ(Outcome(leader_.Submit(booking)), "OVERLOADED");
+}
+
+// Readings from before and after the freeze are equally low, so neither may be corrected alone.
+TEST_F(SlowReplies, HideNoFreezeWhileTheyLast) {
+  HoldReplies(3s);
+  cluster_.RunFor(20s);
+  const Commit booking = Booking(4s);
+  Freeze(4s);
+  auto write = leader_.SubmitAsync(booking);
+  cluster_.RunFor(15s);
+  HoldReplies(0s);
+  cluster_.RunFor(5s);
+  EXPECT_EQ(leader_.Get("k"), kAbsent);
+}
+
+// The store's clock is set back by far more than a delay can explain, and a freeze undoes that.
+TEST_F(SlowReplies, AreToldFromAClockThatIsSetBack) {
+  cluster_.store().StepWallClock(-10s);
+  HoldReplies(3s);
+  cluster_.RunFor(20s);
+  const Commit booking = Booking(6s);
+  Freeze(10s);
+  HoldReplies(0s);
+  cluster_.RunFor(4s);
+  EXPECT_EQ(Outcome(leader_.Submit(booking)), "OVERLOADED");
 }
 
 INSTANTIATE_TEST_SUITE_P(ProofBy, LateLanding,
