@@ -251,7 +251,7 @@ TEST(NextLeader, CountsTheTimeLostSinceAStepThatWasNeverDated) {
   ExpectRefusalAfterAnUndatedStep(/*still_fast=*/false);
 }
 
-// The first restart makes up for the outage by a step, which the second takes for a gain on the store.
+// The first restart makes up for the outage by a step. The second takes it for a gain on the store.
 TEST(NextLeader, OpenBugTakesAnUndatedStepForLostTimeIfItsOwnClockIsFast) {
   TestCluster cluster({.nodes = 1, .node = {.clock = {.wall_offset = 1h}}});
   TestNode& node = cluster.leader();
@@ -259,12 +259,28 @@ TEST(NextLeader, OpenBugTakesAnUndatedStepForLostTimeIfItsOwnClockIsFast) {
   node.Kill();
   cluster.RunFor(20s);
   node.Restart();
-  cluster.WaitUntil([&] { return node.view() && node.view()->applied_ts() > World::kGenesis + 20s; },
-                    "the first batch");
+  cluster.WaitUntil(
+      [&] { return node.view() && node.view()->applied_ts() > World::kGenesis + 20s; },
+      "the first batch");
   node.Kill();
   node.Restart();
   Commit booking = Write(OpKind::kPut, "k", "booked");
   booking.not_after = cluster.Put("k", "old") + 5s;
+  const std::string outcome = Outcome(node.Submit(booking));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "OK"), "OVERLOADED");
+}
+
+// The clock is really behind, but only by drift, which clients allow for.
+TEST(NextLeader, OpenBugTakesTheDriftOfALongOutageForLostTime) {
+  TestCluster cluster({.nodes = 1, .node = {.clock = {.drift_ppm = -10'000}}});
+  TestNode& node = cluster.leader();
+  cluster.RunFor(5s);
+  cluster.store().SetCutOff(node.name(), true);
+  cluster.RunFor(5min);
+  cluster.store().SetCutOff(node.name(), false);
+  cluster.WaitUntil([&] { return node.view()->applied_ts() > World::kGenesis + 1min; }, "a batch");
+  Commit booking = Write(OpKind::kPut, "k", "booked");
+  booking.not_after = node.view()->applied_ts() + 2s;
   const std::string outcome = Outcome(node.Submit(booking));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "OK"), "OVERLOADED");
 }
