@@ -111,6 +111,27 @@ TEST_P(NeverConfirmed, OpenBugAWriteIsShownFromItsLandingIfEveryNodeRestarts) {
 
 INSTANTIATE_TEST_SUITE_P(Nodes, NeverConfirmed, testing::Values(1, 3));
 
+// The leader stops answering its followers a lease into the stall, and gives up only after 8 s.
+TEST_F(ExactDates, LeaveOutAWriteThatItsLeaderLackedThroughAStallOfCreates) {
+  cluster_.store().conditions().dates = StoreDates::kExact;
+  TestNode& leader = AddNodes(3);
+  SimStore::Trap records(cluster_.store(), Creates("log/", leader), Fate::kHoldReply);
+  SimStore::Trap others(cluster_.store(), {.op = StoreOp::kCreate}, Fate::kFail);
+  auto write = leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
+  Timestamp lacked_at = TrueDate();
+  for (const Timestamp end = lacked_at + 6s; TrueDate() < end; cluster_.RunFor(100ms)) {
+    const Timestamp sent = TrueDate();
+    if (leader.Get("k") == "old") lacked_at = sent;
+  }
+  leader.Kill();
+  others.Release();
+  records.Release();
+  cluster_.RunFor(10s);
+  ASSERT_EQ(cluster_.leader().Get("k"), "new");
+  const std::string found = cluster_.leader().Get("k", When::Date(lacked_at - kTooSoon));
+  EXPECT_THAT(found, AnyOf("old", "ERR"));
+}
+
 TEST(DatesAfterAPause, LeaveOutWhatATrustedLeadersLeaseServedLatestWithout) {
   TestCluster cluster({.node = {.trust_clock = true}});
   cluster.store().conditions().dates = StoreDates::kExact;
