@@ -85,11 +85,23 @@ Duration TimeInDoubt(const Line& line) {
   return line.doubt == 0s ? 0s : line.until - line.from + line.doubt;
 }
 
+// For one line in the place of all these.
+Duration Blur(std::span<const Line> lines) {
+  Duration blur{};
+  for (const Line& line : lines) {
+    if (const Duration late = std::max(line.held, line.blur); late > 0s) {
+      blur = std::max<Duration>({blur, line.until + late - lines.back().until, 1us});
+    }
+  }
+  return blur;
+}
+
 // Gives up the fewest dates that it can. To drop a line would leave them to the timeline, which is
 // not exact.
 void MakeRoom(std::vector<Line>& lines) {
   const auto both_disputed = [](const Line& a, const Line& b) { return a.disputed && b.disputed; };
   if (const auto twin = std::ranges::adjacent_find(lines, both_disputed); twin != lines.end()) {
+    twin[1].blur = Blur({twin, 2});
     twin[1].from = twin->from;
     lines.erase(twin);
     return;
@@ -102,7 +114,9 @@ void MakeRoom(std::vector<Line>& lines) {
   };
   const size_t first = std::ranges::min(std::views::iota(size_t{0}, lines.size() / 2), {}, cost);
   const size_t last = next(first);
+  const Duration blur = Blur(std::span(lines).subspan(first, last - first + 1));
   lines[last] = Joined(lines[first], lines[last]);
+  lines[last].blur = blur;
   lines.erase(lines.begin() + static_cast<ptrdiff_t>(first),
               lines.begin() + static_cast<ptrdiff_t>(last));
 }
@@ -281,6 +295,12 @@ Timestamp Calendar::InEffectAt(Timestamp ts, Timestamp dated_ts) const {
   return ts;
 }
 
+bool Calendar::IsBlurred(Timestamp ts) const {
+  return std::ranges::any_of(lines, [ts](const Line& line) {
+    return line.blur > 0s && line.from <= ts && ts < line.until + line.blur;
+  });
+}
+
 // An undisputed line stays below the horizon, to show that all earlier dates are too old.
 void Calendar::Forget(Timestamp horizon) {
   const auto kept = std::ranges::find_if(lines.rbegin(), lines.rend(), [horizon](const Line& line) {
@@ -295,6 +315,9 @@ void Calendar::Forget(Timestamp horizon) {
   const auto first = std::find_if(lines.begin(), lines.end() - 1, is_spare);
   const auto end = std::find_if_not(first, lines.end() - 1, is_spare);
   if (first == end) return;
+  if (std::any_of(first, end, [](const Line& line) { return line.blur > 0s; })) {
+    first->blur = Blur({first, end});
+  }
   first->until = end[-1].until;
   lines.erase(first + 1, end);
 }

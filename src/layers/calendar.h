@@ -63,9 +63,13 @@ struct Calendar {
     // It says only where commits lie, and the timeline bounds their dates.
     bool disputed = false;
     OptionalFields optional_fields;
+    // Set if it stands for several lines, of which some were held. Those had all taken effect this
+    // long after `until`, and no more is known of when.
+    Duration blur{};
   };
 
-  // Beyond this, the closest old ones are joined, and the dates that they cover are refused.
+  // Beyond this, the closest old ones are joined, and the dates that they cover are refused. So
+  // are the ages, if a batch in them was late.
   static constexpr size_t kMostLines = 512;
 
   // Takes a batch after all earlier ones. False if the last line only reaches further.
@@ -83,6 +87,9 @@ struct Calendar {
   // The newest timestamp whose commits had taken effect when the cluster's clock said `ts`. It
   // knows of no late commit above `dated_ts`.
   Timestamp InEffectAt(Timestamp ts, Timestamp dated_ts) const;
+
+  // Whether joined lines hide which late commits had taken effect when the clock said `ts`.
+  bool IsBlurred(Timestamp ts) const;
 
   // Drops what is below the horizon.
   void Forget(Timestamp horizon);

@@ -34,7 +34,8 @@ bool IsSound(const std::vector<Calendar::Line>& lines) {
   const auto sound = [](const Calendar::Line& line) {
     return IsSound(ClusterTime{line.from, line.lead}) &&
            IsSound(ClusterTime{line.anchor, line.doubt}) &&
-           IsSound(ClusterTime{line.until, line.held}) && line.from <= line.until &&
+           IsSound(ClusterTime{line.until, line.held}) &&
+           IsSound(ClusterTime{line.until, line.blur}) && line.from <= line.until &&
            line.gain_ppm >= -100'000 && line.gain_ppm <= 100'000;
   };
   return lines.size() <= Calendar::kMostLines && std::ranges::all_of(lines, sound) &&

@@ -93,6 +93,7 @@ Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant no
   const bool dated_nothing = !state.reigns.empty() && view.dated_ts <= state.reigns.back().after_ts;
   if (dated_nothing && (!ts.ok() || *ts < plain - kClockTolerance)) return NotYet();
   if (ts.ok() && *ts <= view.applied_ts()) {
+    if (state.calendar.IsBlurred(*ts)) return Undated();
     if (const std::optional<Timestamp> in_effect = view.InEffectAt(*ts)) return *in_effect;
     return NotYet();
   }

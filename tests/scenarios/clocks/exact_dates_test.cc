@@ -226,6 +226,25 @@ TEST_P(WrongSuccessor, LeavesEarlierDatesExact) {
 INSTANTIATE_TEST_SUITE_P(ByMilliseconds, WrongSuccessor,
                          testing::Values(-3'600'000, -300, 300, 3'600'000));
 
+// The parameter is the error of the store's clock, in milliseconds.
+class FullCalendar : public ExactDates, public testing::WithParamInterface<int> {};
+
+TEST_P(FullCalendar, ShowsNoLateWriteTooSoonInAnAge) {
+  cluster_.store().conditions().dates = StoreDates::kExact;
+  cluster_.store().StepWallClock(GetParam() * 1ms);
+  TestNode& node = AddNodes(1);
+  cluster_.Set("checkpoint-interval", 1min);
+  std::vector<Timestamp> dates;
+  for (size_t i = 0; i < Calendar::kMostLines + 50; ++i) dates.push_back(LandLate(2s));
+  ASSERT_EQ(node.view()->state->calendar.lines.size(), Calendar::kMostLines);
+  std::set<std::string> answers;
+  for (const Timestamp date : dates) answers.insert(node.Get("k", When::Ago(TrueDate() - date)));
+  EXPECT_THAT(answers, testing::ElementsAre("ERR", "old"));
+  EXPECT_EQ(node.Get("k", When::Ago(TrueDate() - dates.back())), "old");
+}
+
+INSTANTIATE_TEST_SUITE_P(Clocks, FullCalendar, testing::Values(0, 100));
+
 TEST_F(ExactDates, OpenBugAreRefusedOnceHundredsOfLaterLinesCrowdThemOut) {
   TestNode& node = AddNodes(1);
   cluster_.Set("checkpoint-interval", 1min);
