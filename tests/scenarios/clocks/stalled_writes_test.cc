@@ -179,6 +179,17 @@ TEST(DatesOnASlowStore, ShowNoWriteTooSoonThatWaitedInAnOpenBatch) {
   }
 }
 
+// Such a leader draws no line in the calendar, and its batches count as dated at once.
+TEST(AgesUnderRelease030, OpenBugShowAStalledWriteTooSoon) {
+  constexpr Timestamp kWrite{1'800'000'000'000'000};
+  View view{.state = std::make_shared<const ClusterState>(), .dated_ts = kWrite + 5s};
+  view.late.Add(
+      {.first = kWrite, .last = kWrite + 1ms, .earliest = kWrite + 4s, .latest = kWrite + 4s});
+  ASSERT_EQ(view.InEffectAt(kWrite + 1s), kWrite - 1us);
+  view.late.Forget(view.dated_ts);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(view.InEffectAt(kWrite + 1s), kWrite - 1us), "InEffectAt");
+}
+
 TEST(AgesOnASlowStore, AreServedAndShowNoWriteTooSoon) {
   TestCluster cluster({.node = {.trust_clock = false}, .like_minio = true});
   cluster.Put("k", "0");
