@@ -234,8 +234,8 @@ TEST_P(FullCalendar, ShowsNoLateWriteTooSoonInAnAge) {
   cluster_.store().StepWallClock(GetParam() * 1ms);
   TestNode& node = AddNodes(1);
   cluster_.Set("checkpoint-interval", 1min);
-  std::vector<Timestamp> dates;
-  for (size_t i = 0; i < Calendar::kMostLines + 50; ++i) dates.push_back(LandLate(2s));
+  std::vector<Timestamp> dates(Calendar::kMostLines + 50);
+  for (Timestamp& date : dates) date = LandLate(2s);
   ASSERT_EQ(node.view()->state->calendar.lines.size(), Calendar::kMostLines);
   std::set<std::string> answers;
   for (const Timestamp date : dates) answers.insert(node.Get("k", When::Ago(TrueDate() - date)));
