@@ -131,3 +131,30 @@ A model that wrote none of them read `1a0c5b05` and the changes up to `c4999cfc`
 | Two tests of a lost tail also delete from `reached/` | As strict | One follows the new step, and the other shows what is left of the bug. A new test demands the refusal. |
 | `test_late_writes.py` and `Contender::Stand` are split; the newest redis-py skips one new test | As strict | No line of a test is lost. The skipped one is of a tool, and runs with the others. |
 | Other expected failures became ordinary tests | Stricter | Their scenes and limits are the same. |
+
+## Made as strict again
+
+A model that wrote none of the changes above took up the six that were called looser.
+
+| Change | Now | Why |
+| --- | --- | --- |
+| `CheckHold` and steps | Stricter than before | It subtracts only what the clock is seen to have gained within the hold, and each step is such a sighting. |
+| More kinds of hold | Stricter than before | A hold is checked from every commit that it covers, and against the leaders' sighted clocks. Only commits after the first get 10 ms of doubt, since a follower knew the clock 2 ms ahead in seed 31002714. This found [a wrong answer](bugs/late-write-makes-ages-stale.md). In place of a planted bug, `Hold.*` forges four false holds, all of which the old check passed. |
+| When holds are noted | The old way was wrong | They were noted at each look and each answer, which missed one that lasted a few milliseconds under a read that was answered seconds later (seed 16009456, and it seems 16018632). They are now noted at each look, and as a read uses one. |
+| `LargeCluster` | As strict in events, **still looser** in time | The bound is 25.6 million, and the seed takes 19.5. Events do not depend on load. No limit on their cost is safe: the same run takes 10 to 19 minutes, as the machine is busy. |
+| Steady pipelines | **Still alone** | No form is both as strict and safe beside other work. It demands answers within 4 s from a store that must keep a real pace, and to skip it when the store lags would be an excuse. A failure now says how many gets the store took in each second, and one under heavy load showed 37 to 158 in place of 160. |
+| The hidden rival | The fault is restored, and the outcome exact | It runs with the drive away from the start too. The rival must exit with 1 and give its reason, and the slow backup must exit with 0 and be the one restored. That the later backup is kept is not demanded: it is never confirmed, which is the recorded cost of the fix. |
+| Healing by a backup | As strict, for the narrower promise | A backup must exit with 1 while the drive is away, and one must exit with 0 after its return. |
+| The doubtful sweep, with 707e34e4 | That change was sound, and the test is now stricter | A first backup is refused there, as the changelog says, so the test needed one before it. But it only ever looked for the warning. It now leaves real garbage, which must stay until a clean backup, and restores what was saved. |
+| `value_after_giving_up`, also in 707e34e4 | As strict | The same five steps moved into a helper. |
+
+It also read these, and ran none.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `held-through-failover` spares a date that a later fault left unsettled (38b12969) | The old rule was wrong, and the new is slightly **looser** than it need be | The guarantees let such a date wait, and the fault must begin within 2 s of it, and before the reply. Other requests are judged as before, and three forgeries show it. But a spared read is not judged at all, so one that was refused with no wait, just as the fault began, is left to `errors-have-causes`. |
+| `LastUpload` in `test_failed_drives.py` (80b617de) | The old scene was wrong, and the new is as strict | It could lock a second copy of a marked record, which must be awaited. The fault and the 8 s are the same, and a lock during the campaign is added. |
+| `LongHandover.KeepsTheLease…` waits for the step down (bb2ff3f6) | As strict | It could take the old leader for the new. The write, the handover and the heir are demanded as before. |
+| `OpenBugAFollowerThatHasLostTheStore…` expects `UNAVAILABLE`, not `LAGGING` (fe989539) | As strict | It still demands the value, and is still expected to fail, with the word that the guarantees give. |
+
+One change is this model's own, and nobody has reviewed it: the simulator's recorder now notes a false miss of the watch's `HEAD`, as it did for every other request. No rule changed.

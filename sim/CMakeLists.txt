@@ -41,7 +41,7 @@ else()
   add_test(NAME Simulation.FixedSeeds COMMAND varve-sim --jobs 4 --count 3000 --require-branches)
   add_test(NAME Simulation.FailingMinio
            COMMAND varve-sim --jobs 1 --count 500 --failing-minio 71002596)
-  add_test(NAME Simulation.LargeCluster COMMAND varve-sim --nodes 256 --most-events 32000000 3)
+  add_test(NAME Simulation.LargeCluster COMMAND varve-sim --nodes 256 --most-events 25600000 3)
   set_tests_properties(Simulation.FailingMinio Simulation.LargeCluster PROPERTIES COST 100)
   # It takes about 10 minutes of one core. Its bound is on events, so that load cannot fail it.
   set_tests_properties(Simulation.LargeCluster PROPERTIES TIMEOUT 3600)

@@ -36,7 +36,7 @@ The same plan was run with other schedules, by giving the stage another seed. Th
 **A false lead.** Those 80 seeds took 494 CPU seconds before, and 839 after. Some end with the loss of a whole panel, whose events are not counted. A coin decides whether it reboots, which is the costlier case,
 and it did so once before and nine times after. The 65 seeds that had no such ending took 356 s and 362 s.
 
-**Fix.** The test fails beyond 32 million events, which is what 900 s allowed at the speed of the last run that passed. The timeout stays at an hour, and only ends a hang.
+**Fix.** The test fails beyond 25.6 million events, which is what 900 s allowed at the later commit's speed. The timeout stays at an hour, and only ends a hang.
 One of the 13 schedules above would exceed that bound, as it would have the timeout. So a redraw can still fail the test, but it then does so on every machine.
 
 **Test.** `Simulation.LargeCluster`.

@@ -22,3 +22,4 @@ That one needed a proxy in Python to pass 160 gets a second, which it probably c
 
 **The test's store needs the machine to itself.** The test failed once in CI, beside the five fault runs and eight simulators. Its 320 reads are in time only if the store serves about the 160 a second that it is set to.
 In four runs on a loaded machine, which passed, the store fell to between 54 and 97 in its worst second. That the failing run was starved so is inferred. The test is unchanged, and now runs alone.
+It has since been measured. On 32 cores with a load of about 170, the test failed twice in two runs. In the second, the store took from 37 to 158 gets a second, and never its 160.

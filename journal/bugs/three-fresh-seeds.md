@@ -33,9 +33,9 @@ and those from 12030000 had `--deputies`. The rest had no option.
 | 12016811 | `UNKNOWN` behind a batch in tiny records. [Fixed](state-makes-every-batch-late.md). |
 | 12043156 | `NOLEADER` at a candidate that had lost. [Fixed](candidate-sleeps-through-a-rival.md). |
 | 12003668 | `LAGGING` while [an unreadable claim](smaller-refusals.md) kept every node from leading for two minutes. Open. |
-| 12046241 | `UNKNOWN` in a failover of two leases. A held record landed just before the claim, and the leader confirmed more, whose lease the candidate then had to wait out. The leader froze at 10.2 s, the claim came at 12.2 s and the lead at 14.4 s. Open. |
+| 12046241 | `UNKNOWN` in a failover of two leases. A held record landed just before the claim, and the leader confirmed more, whose lease the candidate then had to wait out. The leader froze at 10.2 s, the claim came at 12.2 s and the lead at 14.4 s. The leader was cut off and killed just then, so it could not give up that lease, and F2 needs the wait. The checker counts one failover where there were two faults, and was left as it is. |
 | 12018362 | A read timed out after 5.5 s, for 3.4 s of which the store failed its requests or hid its tables. The checker does not count that time toward a timeout. Open. |
-| 12040580 | `STEPDOWN` passed over a node from which the store hid a record. That is right, but the simulator's recorder does not note a false miss of the watch's `HEAD`. Open. |
+| 12040580 | `STEPDOWN` passed over a node from which the store hid a record. That is right, but the simulator's recorder did not note a false miss of the watch's `HEAD`. Fixed: with that line alone, the seed passes at f5c8a4c4. |
 
 **Test.** None but the seeds.
 
@@ -55,3 +55,14 @@ At 1a0c5b05, these refusals had no excuse. Each seems to be a bug that is known 
 | --- | --- |
 | 15018304 with `--deputies`, 15026793 | With deputies, [a node that had lost the store refused an age](smaller-refusals.md). |
 | 15027039 with `--deputies` | A node that had started amid a long failover [took it for a freeze](stalled-log-taken-for-freeze.md). |
+
+In 15018304 and 15026793 the store was out of reach for the whole wait. No cure was tried for 14002882 or 12018362, which would pass only with a new excuse in the checker, nor for 13013317.
+
+At 707e34e4, these failed in a sweep from 16000000. None lost a write.
+
+| Seeds | Failure |
+| --- | --- |
+| 16009456 and 16018632, with `--failing-minio` | An age did not count from after its connection's past. The answer was right, but [the checker had missed a late write](../changed-tests-after-0.3.0.md#made-as-strict-again). Both now pass on the same schedule. |
+| 16002901, 16006017, 16022892 | `OVERLOADED` for a write with a deadline, just after an election, though the clock had lost too little time. In the first, a lone node with a wrong clock had led before and died at once. By a reading of `LostTime::Inherit`, the undated step then counts as lost time, since that clock could have made it. To count less could let a write commit late, so nothing was tried. The other two also have clocks in dispute. Open. |
+| 16013215, and 16017634 with `--deputies` | With deputies, [a node that had lost the store refused an age](smaller-refusals.md). Open. |
+| 16021144 | `UNKNOWN` at a node that had been cut off from the store and the leader. It took 1.1 s to find the next leader's start, and then had to jump to a checkpoint. Why it took so long was not traced. Open. |

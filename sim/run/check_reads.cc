@@ -53,7 +53,7 @@ class ReadChecker {
     // The latest that the node can have taken the time to be. A state lasts until the next lands.
     const Duration held = HeldAfter(ts);
     const Timestamp clock = ts + held + age;
-    if (held > 0s) CheckHold(ts, held - MostGained(ts, ts + held));
+    if (held > 0s) CheckHold(ts, ts + held);
     // What the clock gained is no time, and to count it would make the read too young. Between
     // steps it gains by slews alone.
     const auto step = history_.steps.upper_bound(ts);
@@ -87,16 +87,31 @@ class ReadChecker {
     Duration held = hold == history_.holds.end() ? 0s : hold->second - ts;
     if (auto run = history_.late_runs.upper_bound(ts);
         run != history_.late_runs.begin() && ts < (--run)->second.until) {
-      held = std::max(held, run->second.held);
+      held = std::max(held, std::min(ts + run->second.held, run->second.end) - ts);
     }
     return held;
   }
 
-  // The log says that the batch after `ts` took this long to take effect.
-  void CheckHold(Timestamp ts, Duration time) {
-    const std::optional<WorldTime> before = truth_.LastMomentAtOrBefore(ts + 1us);
-    Expect(!before || truth_.LowerBound(*before + time * 97 / 100) <= ts,
-           "an age leaves out a late write only while no client had seen it");
+  // A node says that nothing after `ts` had taken effect when the cluster's clock said `until`.
+  void CheckHold(Timestamp ts, Timestamp until) {
+    constexpr std::string_view kPromise =
+        "an age leaves out a late write only while no client had seen it";
+    const std::optional<WorldTime> seen = truth_.FirstSightAfter(ts);
+    if (!seen) return;
+    Expect(until <= MostClock(*seen), kPromise);
+    // The clock is not always sighted, but each commit's timestamp was made after it was sent.
+    for (const Timestamp from : truth_.States(ts + 1us, until)) {
+      const std::optional<WorldTime> before = truth_.LastMomentAtOrBefore(from);
+      const Duration time = until - from - (GainedBy(until) - GainedBy(from));
+      // A node may know the clock a little ahead, which counts for much just before `until`.
+      const Duration doubt = std::max(time * 3 / 100, from > ts + 1us ? kClockGrain : 0s);
+      Expect(!before || *before + time - doubt < *seen, kPromise);
+    }
+  }
+
+  Duration GainedBy(Timestamp ts) const {
+    const auto later = history_.readings.upper_bound(ts);
+    return later == history_.readings.begin() ? 0s : std::prev(later)->second;
   }
 
   Duration MostGained(Timestamp from, Timestamp until) const {

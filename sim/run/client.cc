@@ -121,7 +121,6 @@ Task<> Client::Record(Operation& operation, T& call, Promise<const Operation*> d
   operation.answered = stage_.world().now();
   if (answer.ok()) {
     call.answer = *std::move(answer);
-    if (machine_->serving()) stage_.NoteHolds(*machine_->view());
   } else {
     operation.error = answer.error();
   }

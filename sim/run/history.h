@@ -147,6 +147,13 @@ struct DateSighting {
   Lead hidden_error;
 };
 
+// A line of the calendar along which every batch landed late.
+struct LateRun {
+  Timestamp until;
+  Duration held{};
+  Timestamp end;  // All had landed when the clock said this.
+};
+
 struct History {
   Settings first_settings;
   Duration longest_lease{};  // Of the settings that nodes have had.
@@ -166,12 +173,13 @@ struct History {
   std::map<Timestamp, WorldTime> steps;
   // By the timestamp before each batch that landed late, what the clock said as it took effect.
   std::map<Timestamp, Timestamp> holds;
-  // The calendar's lines along which every batch landed late, by where they begin.
-  std::map<Timestamp, Calendar::Line> late_runs;
+  std::map<Timestamp, LateRun> late_runs;  // By where they begin.
   // When each step was sent to the log, since its leader may die before it is seen.
   std::vector<WorldTime> step_times;
   // What the clock had gained by some of its timestamps: as far as was dated by then, and in all.
   std::map<Timestamp, Lead> gains;
+  // Exactly what it had gained by each step, and by the close of each batch that was seen.
+  std::map<Timestamp, Duration> readings;
   std::map<CheckpointId, Timestamp> cuts;
   // When each manifest was first sent to the store.
   std::map<std::string, WorldTime> manifests;

@@ -64,7 +64,15 @@ Stage::Stage(uint64_t seed, Plan drawn)
   }
 }
 
+Machine& Stage::CurrentMachine() {
+  return *std::ranges::find(machines, Process::Current().name(), &Machine::name);
+}
+
 void Stage::NoteBranch(std::string_view branch) {
+  // A node may learn better between two looks.
+  if (branch == "read.leaves_out_late_write" && CurrentMachine().serving()) {
+    NoteHolds(*CurrentMachine().view());
+  }
   if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
   if (branch == "cache.fill_goes_on") --paced_fills_[&Process::Current()];
   if (branch == "clock.stepped") history.step_times.push_back(world().now());
@@ -112,7 +120,7 @@ void Stage::Note(Harm harm, std::string node, WorldTime length, std::string subj
 }
 
 void Stage::NoteRescue(bool jumped) {
-  const Machine& machine = *std::ranges::find(machines, Process::Current().name(), &Machine::name);
+  const Machine& machine = CurrentMachine();
   if (!machine.serving()) return;
   const ViewPtr view = machine.view();
   if (!jumped) {
@@ -160,13 +168,20 @@ void Stage::NoteHolds(const View& view) {
   for (const LateBatches::Entry& entry : view.late.entries()) {
     if (!entry.IsPrompt()) hold(entry.first, entry.earliest);
   }
-  const std::vector<Calendar::Line>& lines = view.state->calendar.lines;
-  for (const Calendar::Line& line : lines) {
+  const ClusterState& state = *view.state;
+  for (const Calendar::Line& line : state.calendar.lines) {
     if (line.held == 0s) continue;
-    hold(line.from, line.anchor + line.held);
+    const Timestamp until = state.calendar.LateUntil(line, view.dated_ts);
+    const auto next = std::ranges::lower_bound(state.reigns, until, {}, &Reign::after_ts);
+    Timestamp end = Timestamp::Max();
+    if (next != state.reigns.end()) {
+      const auto [led_by, lost] = state.timeline.ResumedAfter(next->after_ts);
+      end = std::min(led_by, std::max(next->after_ts, until + line.held - lost));
+    }
+    hold(line.from, std::min(line.anchor + line.held, end));
     if (line.disputed) continue;
-    Timestamp& until = history.late_runs.emplace(line.anchor, line).first->second.until;
-    until = std::max(until, &line == &lines.back() ? view.dated_ts : line.until);
+    LateRun& run = history.late_runs[line.anchor];
+    run = {std::max(run.until, until), line.held, std::max(run.end, end)};
   }
 }
 
@@ -174,6 +189,9 @@ void Stage::InspectTimeline(const View& view) {
   history.gains.emplace(view.applied.ts,
                         Lead{-view.state->timeline.spans.back().steady.most, view.applied.gained});
   history.steps.emplace(view.state->timeline.stepped.ts, world().now());
+  for (const ClusterTime time : {view.applied, view.state->timeline.stepped}) {
+    history.readings.emplace(time.ts, time.gained);
+  }
   NoteHolds(view);
   if (view.dated_ts > std::exchange(dated_ts_, std::max(dated_ts_, view.dated_ts))) {
     for (Duration ago = 500ms; ago < 1min; ago = ago * 5 / 4) {

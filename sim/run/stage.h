@@ -31,10 +31,11 @@ class Stage : public Deployment {
   History history;
   StoreRecorder recorder{*this, plan, history};
   std::deque<Machine> machines;
-  // Records what the View says of batches that took effect late, for CheckReads to verify.
-  void NoteHolds(const View& view);
 
  private:
+  // Records what the View says of batches that took effect late, for CheckReads to verify.
+  void NoteHolds(const View& view);
+  Machine& CurrentMachine();
   void NoteBranch(std::string_view branch);
   // Call as the current process looks to the roots for a reader's sake, and as it jumps.
   void NoteRescue(bool jumped);

@@ -144,7 +144,8 @@ class StoreRecorder::WatchTap : public Store {
   }
 
   Future<Result<bool>> Exists(std::string name, Lane lane) override {
-    return Follow({node_, name, recorder_.now()}, store_->Exists(name, lane));
+    return Follow({node_, name, recorder_.now(), recorder_.deployment_.store().Read(name)},
+                  store_->Exists(name, lane));
   }
 
   Future<Status> Delete(std::vector<std::string> names) override {

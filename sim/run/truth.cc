@@ -52,4 +52,13 @@ std::optional<WorldTime> Truth::LastMomentAtOrBefore(Timestamp ts) const {
   return std::prev(later)->second;
 }
 
+std::optional<WorldTime> Truth::FirstSightAfter(Timestamp ts) const {
+  const auto next = commits_.upper_bound(ts);
+  if (next == commits_.end()) return std::nullopt;
+  const auto sight = std::ranges::find_if(
+      answered_, [&](const auto& answer) { return answer.second >= next->first; });
+  if (sight == answered_.end()) return std::nullopt;
+  return sight->first;
+}
+
 }  // namespace varve::sim

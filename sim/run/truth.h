@@ -25,6 +25,8 @@ class Truth {
   std::vector<Timestamp> States(Timestamp first, Timestamp last) const;
   // The last moment at which the cluster's clock is known not to have passed `ts`.
   std::optional<WorldTime> LastMomentAtOrBefore(Timestamp ts) const;
+  // When a client was first given a timestamp that covers a commit after `ts`.
+  std::optional<WorldTime> FirstSightAfter(Timestamp ts) const;
 
  private:
   Oracle oracle_;

@@ -64,6 +64,8 @@ void Slope(const Line& last, const BatchDates& batch, Line& next) {
 
 bool Continues(const Line& last, const BatchDates& batch, const Line& next) {
   if (last.disputed || batch.disputed) return false;
+  // A clock that has lost the time of a delay can put prompt batches on the late one's line.
+  if (last.held > batch.acknowledged_after - batch.sent_by + 2 * kLongestUnderWay) return false;
   const bool detour_ends = last.lead != 0s && next.lead == 0s && batch.sent_by >= -kJitter &&
                            batch.last > last.anchor + kShortestDetour;
   return last.doubt == 0s && Admits(batch, last) && !detour_ends;
@@ -285,12 +287,13 @@ Result<Timestamp> Calendar::AtDate(Timestamp date, const Timeline& timeline, Tim
   return Undated();
 }
 
-Timestamp Calendar::InEffectAt(Timestamp ts, Timestamp dated_ts) const {
+Timestamp Calendar::InEffectAt(Timestamp ts, Timestamp dated_ts, Timestamp landed_ts) const {
   for (const Line& line : lines) {
     if (line.held == 0s || ts < line.from) continue;
+    const Timestamp until = LateUntil(line, dated_ts);
+    if (until <= landed_ts) continue;
     if (ts < line.anchor + line.held) return line.from - 1us;
-    const Timestamp until = &line == &lines.back() ? std::max(line.until, dated_ts) : line.until;
-    if (!line.disputed && ts - line.held < until) return ts - line.held;
+    if (ts - line.held < until) return ts - line.held;
   }
   return ts;
 }
@@ -299,6 +302,11 @@ bool Calendar::IsBlurred(Timestamp ts) const {
   return std::ranges::any_of(lines, [ts](const Line& line) {
     return line.blur > 0s && line.from <= ts && ts < line.until + line.blur;
   });
+}
+
+Timestamp Calendar::LateUntil(const Line& line, Timestamp dated_ts) const {
+  if (line.disputed) return line.anchor;
+  return &line == &lines.back() ? std::max(line.until, dated_ts) : line.until;
 }
 
 // An undisputed line stays below the horizon, to show that all earlier dates are too old.

@@ -85,8 +85,10 @@ struct Calendar {
                            Timestamp dated_ts) const;
 
   // The newest timestamp whose commits had taken effect when the cluster's clock said `ts`. It
-  // knows of no late commit above `dated_ts`.
-  Timestamp InEffectAt(Timestamp ts, Timestamp dated_ts) const;
+  // knows of no late commit above `dated_ts`. The batches up to `landed_ts` had, however late.
+  Timestamp InEffectAt(Timestamp ts, Timestamp dated_ts, Timestamp landed_ts = {}) const;
+  // Where the last of a line's late batches ends.
+  Timestamp LateUntil(const Line& line, Timestamp dated_ts) const;
 
   // Whether joined lines hide which late commits had taken effect when the clock said `ts`.
   bool IsBlurred(Timestamp ts) const;

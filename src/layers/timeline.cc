@@ -200,6 +200,15 @@ Timestamp Timeline::Outlived(Duration time, ClusterTime now) const {
   return Newest(spans, [&](const Span& span) { return now.steady() - time - span.steady.most; }).ts;
 }
 
+Timeline::Resumption Timeline::ResumedAfter(Timestamp after_ts) const {
+  const auto next = std::ranges::upper_bound(spans, after_ts, {}, &Span::from);
+  if (next == spans.end()) return {};
+  if (next == spans.begin() || next[-1].until > after_ts) return {.led_by = next->from};
+  const Duration lost =
+      std::min(next->date.least - next[-1].date.most, next->store.least - next[-1].store.most);
+  return {next->from, std::max(lost, {})};
+}
+
 void Timeline::Forget(Timestamp horizon) { ForgetBelow(spans, horizon); }
 
 Error Undated() {

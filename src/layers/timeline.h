@@ -93,6 +93,14 @@ struct Timeline {
   // The newest timestamp since which leaders have run for `time`. No wall clock can hurry it.
   Timestamp Outlived(Duration time, ClusterTime now) const;
 
+  // How the clock went on under a leader that took over after `after_ts`.
+  struct Resumption {
+    Timestamp led_by = Timestamp::Max();
+    // Time before that which the clock left out, by both the store's clock and most nodes'.
+    Duration lost{};
+  };
+  Resumption ResumedAfter(Timestamp after_ts) const;
+
   // Drops what is below the horizon.
   void Forget(Timestamp horizon);
 

@@ -94,8 +94,10 @@ Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant no
   if (dated_nothing && (!ts.ok() || *ts < plain - kClockTolerance)) return NotYet();
   if (ts.ok() && *ts <= view.applied_ts()) {
     if (state.calendar.IsBlurred(*ts)) return Undated();
-    if (const std::optional<Timestamp> in_effect = view.InEffectAt(*ts)) return *in_effect;
-    return NotYet();
+    const std::optional<Timestamp> in_effect = view.InEffectAt(*ts);
+    if (!in_effect) return NotYet();
+    if (*in_effect < *ts) REACHED("read.leaves_out_late_write");
+    return *in_effect;
   }
   if (!ts.Is(ErrorCode::kInvalid)) return ts;
   if (view.dated_ts < state.timeline.stepped.ts && !state.timeline.spans.back().HasDates() &&
