@@ -41,12 +41,16 @@ Task<> Watch(StopSignals& signals, Promise<Done> stop, int& caught) {
   }
 }
 
-Task<Result<transfer::ImportReport>> ImportUntilSignal(Task<Result<transfer::ImportReport>> rows,
-                                                       Promise<Done> stop, int& caught) {
+Task<Result<transfer::ImportReport>> ImportUntilSignal(std::vector<std::string> nodes,
+                                                       client::Credentials credentials,
+                                                       transfer::Batcher& batcher,
+                                                       client::ProgressBar* progress, int& caught) {
   StopSignals signals;
+  const Promise<Done> stop;
   TaskScope watching;
-  watching.Spawn(Watch(signals, std::move(stop), caught));
-  co_return co_await rows;
+  watching.Spawn(Watch(signals, stop, caught));
+  co_return co_await transfer::Import(std::move(nodes), std::move(credentials), batcher, progress,
+                                      signals, stop.future());
 }
 
 Result<transfer::ImportReport> ImportRows(const Options& options, transfer::RowParser& parser) {
@@ -56,12 +60,10 @@ Result<transfer::ImportReport> ImportRows(const Options& options, transfer::RowP
   std::optional<client::ProgressBar> progress;
   if (!options.quiet) progress.emplace("Importing", "bytes", lines.file_bytes());
 
-  const Promise<Done> stop;
   int caught = 0;
-  Result<transfer::ImportReport> report = RunTask(
-      ImportUntilSignal(transfer::Import(options.cluster.nodes, std::move(credentials), batcher,
-                                         progress ? &*progress : nullptr, stop.future()),
-                        stop, caught));
+  Result<transfer::ImportReport> report =
+      RunTask(ImportUntilSignal(options.cluster.nodes, std::move(credentials), batcher,
+                                progress ? &*progress : nullptr, caught));
   if (progress) progress->Erase();
   PassOn(caught);
   if (report.ok() && lines.line() == 0 && !options.partial) {

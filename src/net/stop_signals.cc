@@ -2,6 +2,8 @@
 
 #include <sys/signalfd.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 
 #include <spdlog/spdlog.h>
@@ -50,9 +52,18 @@ Future<int> StopSignals::Next() {
   return claims_.emplace_back().future();
 }
 
+bool StopSignals::Arrived() const {
+  sigset_t pending;
+  sigpending(&pending);
+  return taken_ || std::ranges::any_of(std::array{SIGINT, SIGTERM, SIGHUP}, [&](int signal) {
+           return sigismember(&pending, signal) == 1 && !IsIgnored(signal);
+         });
+}
+
 void StopSignals::OnReady(uint32_t /*events*/) {
   signalfd_siginfo signal{};
   if (read(descriptor().number(), &signal, sizeof(signal)) != sizeof(signal)) return;
+  taken_ |= !IsIgnored(static_cast<int>(signal.ssi_signo));
   claims_.front().Set(static_cast<int>(signal.ssi_signo));
   claims_.pop_front();
   if (claims_.empty()) Await(0);

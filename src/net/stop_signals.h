@@ -17,10 +17,14 @@ class StopSignals final : private Pollable {
   // The number of the next signal that no earlier call has claimed.
   Future<int> Next();
 
+  // Whether a signal that the process does not ignore has come, even if the loop is yet to see it.
+  bool Arrived() const;
+
  private:
   void OnReady(uint32_t events) override;
 
   std::deque<Promise<int>> claims_;
+  bool taken_ = false;  // The loop has seen such a signal.
 };
 
 // Whether the process was started with that signal ignored, as by `nohup`.

@@ -137,7 +137,8 @@ class Window {
 
 // Leaves its window in `opened`, which outlives it if it is cancelled.
 Task<Result<ImportReport>> SendAll(client::Client& client, Batcher& batcher,
-                                   client::ProgressBar* progress, std::optional<Window>& opened) {
+                                   client::ProgressBar* progress, const StopSignals& signals,
+                                   std::optional<Window>& opened) {
   CO_RETURN_IF_ERROR(co_await client.Discover());
   Window& window = opened.emplace(client, progress);
   EventLoop reader;  // Reads block, and must not hold up replies.
@@ -153,6 +154,8 @@ Task<Result<ImportReport>> SendAll(client::Client& client, Batcher& batcher,
   for (auto next = read_ahead(); !end;) {
     std::optional<Batch> batch = co_await next;
     if (!batch) co_return co_await window.Drain();  // Which gives the failure.
+    // The same signal may have killed the input's writer in mid-row. Wait here to be cancelled.
+    if (signals.Arrived()) co_await Promise<Done>().future();
     end = batch->end;
     if (!end) next = read_ahead();
     if (batch->rows > 0) CO_RETURN_IF_ERROR(co_await window.Send(*std::move(batch)));
@@ -179,13 +182,13 @@ Task<> EndOnStop(Future<Done> stop, Outcome outcome) {
 
 Task<Result<ImportReport>> Import(std::vector<std::string> nodes, client::Credentials credentials,
                                   Batcher& batcher, client::ProgressBar* progress,
-                                  Future<Done> stop) {
+                                  const StopSignals& signals, Future<Done> stop) {
   client::Client client(nodes, std::move(credentials));
   std::optional<Window> window;
   const Outcome outcome;
   TaskScope running;
   running.Spawn(EndOnStop(std::move(stop), outcome));
-  running.Spawn(EndWithRows(SendAll(client, batcher, progress, window), outcome));
+  running.Spawn(EndWithRows(SendAll(client, batcher, progress, signals, window), outcome));
   Result<ImportReport> report = co_await outcome.future();
   running.Cancel();
   if (window) co_await window->Stop();

@@ -6,6 +6,7 @@
 #include "admin/transfer/batcher.h"
 #include "client/client.h"
 #include "client/progress_bar.h"
+#include "net/stop_signals.h"
 
 namespace varve::transfer {
 
@@ -19,10 +20,10 @@ struct ImportReport {
 
 // Commits the batches side by side, through every node of the cluster that `nodes` belong to. Rows
 // with one key apply in the file's order. An error's message also says which rows are in.
-// `progress`, which may be null, counts the file's bytes. `stop` makes it fail early. However it
-// ends, none of its commits can land afterwards.
+// `progress`, which may be null, counts the file's bytes. `stop` makes it fail early, and must
+// follow any of `signals` that arrives. However it ends, none of its commits can land afterwards.
 Task<Result<ImportReport>> Import(std::vector<std::string> nodes, client::Credentials credentials,
                                   Batcher& batcher, client::ProgressBar* progress,
-                                  Future<Done> stop);
+                                  const StopSignals& signals, Future<Done> stop);
 
 }  // namespace varve::transfer

@@ -15,6 +15,9 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr size_t kReadBytes = 64 * kKiB;
+// A signal to a pipeline reaches its members one by one. If a pipe ends in mid-line, this is how
+// long the signal that killed its writer has to reach this process too.
+constexpr int kSignalMilliseconds = 200;
 
 Error NotUtf8(uint64_t line, std::string_view text, size_t place) {
   if (text[place] == '\0') {
@@ -86,6 +89,7 @@ Status LineReader::Fill() {
   if (got < 0) return BadLine(line_ + 1, "cannot read it: {}", SystemMessage());
   buffer_.resize(kept + got);
   ended_ = got == 0;
+  if (ended_ && kept > 0 && file_bytes_ == 0) poll(&awaited[1], 1, kSignalMilliseconds);
   return kOk;
 }
 

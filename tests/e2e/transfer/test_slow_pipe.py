@@ -1,8 +1,10 @@
-"""An import whose rows trickle in."""
+"""An import whose rows trickle in, or break off."""
 
+import signal
 import subprocess
 import time
 
+from harness import wait_until
 from rig.nodes import BINARY
 
 FEWER_THAN_A_COMMIT = 1999
@@ -21,3 +23,17 @@ def test_rows_are_committed_though_the_pipe_never_pauses(shared_cluster, key):
                 break
             time.sleep(0.02)
     assert (committed, tool.returncode) == (b"v", 0)
+
+
+def test_the_half_row_of_a_writer_that_dies_of_the_same_signal_is_not_stored(shared_cluster, key):
+    node = shared_cluster.nodes[0]
+    command = [BINARY, "import", "--key=id", "--node", node.address, "--prefix", key.decode()]
+    for attempt in range(40):  # The signal races with the end of the pipe.
+        with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as tool:
+            tool.stdin.write(b"id,n\n%d,5\n99,12" % attempt)
+            wait_until(lambda row=attempt: node.call("GET", key + b"%d" % row), "the whole row")
+            tool.send_signal(signal.SIGSTOP)
+            tool.terminate()
+            tool.stdin.close()
+            tool.send_signal(signal.SIGCONT)
+        assert (tool.returncode, node.call("GET", key + b"99")) == (-signal.SIGTERM, None)
