@@ -21,6 +21,8 @@ The first 100,000 keys are remembered for that. If there are more above a faint 
 | Ask for several keys with digits | A short first table would be overwritten. |
 | Stop at any repeated key below a gap | The manual says that the last row wins. |
 
+**A flaw in the fix.** A later model-made test put a second table directly below a closing rule, and it replaced the first's last row. The doubt was raised at that row's line, and guards only the lines above. It is now raised at the rule.
+
 **What still stops.** A name below a gap, if the keys before it look like codes, as `b0b` does. And a rule between groups of Markdown rows that hold only words, which is byte for byte a second table.
 
-**Tests.** `test_a_row_is_not_lost_for_resembling_the_header`, `test_a_header_that_passes_for_data_lets_no_row_be_replaced` and `test_a_closing_rule_makes_no_header_of_the_last_row`.
+**Tests.** `test_a_row_is_not_lost_for_resembling_the_header`, `test_a_header_that_passes_for_data_lets_no_row_be_replaced`, `test_a_table_below_a_closing_rule_does_not_replace_the_last_row` and `test_a_closing_rule_makes_no_header_of_the_last_row`.

@@ -115,7 +115,7 @@ Status CsvParser::LookBelowHeldRow(std::string_view next_line, FileRows& rows) {
         held_->has_rule = true;
         return kOk;
       case HeldRow::Rule::kFaintSign:
-        doubt_.Raise(held_->row.line);
+        doubt_.Raise(held_->row.line + 1);  // The row may also be the last of its table.
     }
   }
   ReleaseHeldRow(rows);

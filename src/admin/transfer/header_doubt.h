@@ -26,7 +26,7 @@ class HeaderDoubt {
     if (noted == first_lines_.end() && full) unnoted_from_ = std::min(unnoted_from_, line);
     if ((noted == first_lines_.end() ? unnoted_from_ : noted->second) < doubtful_line_) {
       return BadLine(line,
-                     "this may replace a row above line {}, which may be another table's header. "
+                     "this may replace a row above line {}, where another table may begin. "
                      "Give --headers keep if that is data, or else import each part by itself",
                      doubtful_line_);
     }

@@ -162,3 +162,10 @@ def test_the_row_above_a_closing_rule_is_imported_before_a_bad_line(load):
     rows = {"hull": "x", "york": "y"}
     done, stored = load(markdown(rows) + "|---|---|\n| a | b | c |\n")
     assert (done.returncode, "line 6:" in done.stderr, stored) == (2, True, rows)
+
+
+def test_a_table_below_a_closing_rule_does_not_replace_the_last_row(load):
+    done, stored = load(
+        markdown({"1": "x", "2": "y"}) + "|---|---|\n| sku | n |\n|---|---|\n| 2 | 7 |\n"
+    )
+    assert (done.returncode, stored["2"]) == (2, "y")
