@@ -15,6 +15,9 @@
 namespace varve {
 namespace {
 
+// How long a stopped import waits before it says why.
+constexpr Duration kQuietWait = 1500ms;
+
 struct Options {
   ClientOptions cluster;
   std::string path = "-";
@@ -30,14 +33,28 @@ void PassOn(int caught) {
   if (caught != 0) std::raise(caught);
 }
 
-// Only Ctrl-C cuts short the wait after an earlier signal, since `timeout` sends SIGTERM twice.
-Task<> Watch(StopSignals& signals, Promise<Done> stop, int& caught) {
+Task<> ExplainWait(client::ProgressBar* progress, bool& explained) {
+  co_await Sleep(kQuietWait);
+  if (progress != nullptr) progress->Erase();
+  explained = true;
+  PrintLine(stderr,
+            "Waiting until no commit can land any more. Ctrl-C ends the wait, but a commit may "
+            "then replace a later write.");
+}
+
+// Only Ctrl-C cuts short the wait after an earlier signal, and only once that has been explained,
+// since `timeout` and its like pass one signal on several times.
+Task<> Watch(StopSignals& signals, Promise<Done> stop, client::ProgressBar* progress, int& caught) {
+  bool explained = false;
+  TaskScope explaining;
   for (;;) {
     const int signal = co_await signals.Next();
     if (IsIgnored(signal)) continue;
-    if (caught != 0 && signal == SIGINT) PassOn(signal);
+    if (explained && signal == SIGINT) PassOn(signal);
+    if (caught != 0) continue;
     caught = signal;
     stop.Set({});
+    explaining.Spawn(ExplainWait(progress, explained));
   }
 }
 
@@ -48,7 +65,7 @@ Task<Result<transfer::ImportReport>> ImportUntilSignal(std::vector<std::string> 
   StopSignals signals;
   const Promise<Done> stop;
   TaskScope watching;
-  watching.Spawn(Watch(signals, stop, caught));
+  watching.Spawn(Watch(signals, stop, progress, caught));
   co_return co_await transfer::Import(std::move(nodes), std::move(credentials), batcher, progress,
                                       signals, stop.future());
 }

@@ -264,6 +264,23 @@ def test_an_import_that_is_stopped_outwaits_its_commits(stop):
     assert max(int(copy[-1]) for copy in relay.copies) < exited
 
 
+def test_signals_that_come_together_do_not_end_that_wait():
+    ended = threading.Event()
+    with stand_in() as relay:
+        relay.script = lambda _: ended.wait() and None
+        command = ["env", "--default-signal", BINARY, "import", f"--node={relay.address}"]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as tool:
+            tool.stdin.write(b'{"key":"k","value":"v"}\n')
+            wait_until(lambda: relay.copies, "the commit")
+            # Two of one kind would merge. The import reads SIGHUP first.
+            for each in signal.SIGSTOP, signal.SIGHUP, signal.SIGINT, signal.SIGCONT:
+                tool.send_signal(each)
+            tool.wait()
+        exited = relay.clock()
+        ended.set()
+    assert max(int(copy[-1]) for copy in relay.copies) < exited
+
+
 @pytest.mark.parametrize("wall_error", [-3600, 3600])
 def test_a_tools_deadlines_are_on_the_clusters_clock(node, key, tmp_path, wall_error):
     clock, sent = Clock(tmp_path / "clock"), bytearray()
