@@ -11,4 +11,7 @@ and read the old value on a follower.
 
 **Fix.** Such replies are counted, and the next `RECENT` read first asks for `NOW`. A flag would lose a reply that another thread got during that request.
 
+**The other way round.** A later model-made test showed that `execute("GETAT", "RECENT", k)` missed a write of `put`, in 8 of 8 runs, since nothing checked its timestamp.
+`GETAT`, `RANGE` and `DIGEST` at `RECENT` now take the same path as `get`. `PIN` needs no check, since the leader grants it.
+
 **Test.** `test_recent_sees_what_the_client_has_at_a_node_that_is_behind` in `tests/e2e/python_client/test_python_nodes.py`.

@@ -45,6 +45,8 @@ READS = {
     "get": lambda db: db.get("k", "RECENT"),
     "range": lambda db: db.range(at="recent").rows[0],
     "snapshot": lambda db: db.snapshot("RECENT").get("k"),
+    "raw getat": lambda db: varve.Row(b"k", *db.execute("GETAT", "RECENT", "k")[1][0]),
+    "raw range": lambda db: varve.Row(*db.execute("range", "recent")[2][0]),
 }
 
 

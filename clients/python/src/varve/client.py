@@ -36,6 +36,8 @@ _ALL_KEYS = KeyRange()
 _HANDOVER_SECONDS = 22
 # These would change a connection that later requests share.
 _STATEFUL = {"AUTH", "HELLO", "LOGIN", "MULTI", "QUIT", "READONLY", "RESET", "SELECT", "WATCH"}
+# Their replies begin with the timestamp that they were read at.
+_TIMESTAMPED_READS = {"GETAT", "RANGE", "DIGEST"}
 
 
 def connect(
@@ -225,6 +227,8 @@ class Client:
             raise ValueError(f"{name} needs a connection of its own: use redis.Redis for it")
         if name == "WITHDEADLINE":
             raise ValueError("execute gives each change a deadline itself: leave out WITHDEADLINE")
+        if name in _TIMESTAMPED_READS and subcommand(words[1:]) == "RECENT":
+            return self._session.read(*words)
 
         def told(reply: Any) -> Any:
             self._session.seen.reach_present()
