@@ -1,9 +1,12 @@
 """An import whose rows trickle in, or break off."""
 
+import fcntl
+import os
 import signal
 import subprocess
 import time
 
+import pytest
 from harness import wait_until
 from rig.nodes import BINARY
 
@@ -37,3 +40,19 @@ def test_the_half_row_of_a_writer_that_dies_of_the_same_signal_is_not_stored(sha
             tool.stdin.close()
             tool.send_signal(signal.SIGCONT)
         assert (tool.returncode, node.call("GET", key + b"99")) == (-signal.SIGTERM, None)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/import-holds-rows-that-trickle.md")
+def test_a_row_is_committed_though_the_pipe_pauses_within_the_next_line(shared_cluster, key):
+    node = shared_cluster.nodes[0]
+    command = [BINARY, "import", "-q", "--node", node.address, "--prefix", key.decode()]
+    reading, writing = os.pipe()
+    with os.fdopen(reading, "rb") as source, os.fdopen(writing, "wb", buffering=0) as pipe:
+        # More than one read takes, so that part of a line is waiting when the row is parsed.
+        fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, 1 << 17)
+        pipe.write(b'{"key": "a", "value": "v"}\n{"key": "b", "value": "' + b"v" * 70_000)
+        with subprocess.Popen(command, stdin=source) as tool:
+            try:
+                wait_until(lambda: node.call("GET", key + b"a"), "the whole row", timeout=5)
+            finally:
+                tool.kill()
