@@ -30,8 +30,6 @@ class ClusterClock {
   std::optional<Stamping> Stamp(const std::vector<Verdict>& verdicts);
   // The store has confirmed a record, perhaps the `last`, of the batch that was closed at `closed`.
   void OnConfirmed(ClusterTime closed, bool last);
-  // The store's latest date was asked for after this.
-  Timestamp store_heard_after() const { return dater_.store_heard_after(); }
   std::vector<LateConfirmation> TakeLateConfirmations() {
     return readings_.TakeLateConfirmations();
   }

@@ -26,7 +26,6 @@ class Dater {
   void HearStore(Timestamp date, ClusterTime after, ClusterTime now);
   // By about the last second's readings, which find the edges of whole seconds.
   Lead store_lead() const { return Known(kStore); }
-  Timestamp store_heard_after() const { return store_heard_after_; }
 
   // Ends the span that began at `from`. Both witnesses must have been heard by now. The
   // first span must hold no commit, since it waits for only one reading of each.

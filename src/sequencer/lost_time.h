@@ -18,9 +18,8 @@ class LostTime {
   // Call first. The clock may have lost time under earlier leaders, or while there was none.
   // This node's wall clock is `fast_by` ahead of the store's.
   void Inherit(Instant now, const Timeline& timeline, Duration fast_by);
-  // The store's `date` was asked for after the cluster's clock had said `asked`, and was read
-  // before it said `clock`.
-  void Hear(Instant now, Timestamp date, Timestamp asked, ClusterTime clock);
+  // The store's date is this far ahead of the cluster's clock.
+  void Hear(Instant now, Duration lead);
 
   // As of the last lead heard. It errs high, but is zero for a loss that the store's whole seconds
   // could hide, which is less than kDeadlineSlack.
@@ -31,15 +30,10 @@ class LostTime {
   struct Period {
     Instant from;
     Duration lead{};
-    // What the lead was at least, going by earlier readings too.
-    Duration sure{};
   };
 
   std::deque<Period> periods_;
   Duration lead_{};
-  // The store's lead over the steady clock was at least this at `heard_at_`.
-  Duration steady_lead_ = kUnknownLead.least;
-  Instant heard_at_;
 };
 
 }  // namespace varve

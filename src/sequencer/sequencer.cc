@@ -285,7 +285,7 @@ Status Sequencer::WatchDeadline(const Command& command) {
 
 void Sequencer::HearStore() {
   const Timestamp date = DateOf(store_);  // First, so that a pause here only lowers the reading.
-  lost_time_.Hear(Now(), date, clock_.store_heard_after(), clock_.Read());
+  lost_time_.Hear(Now(), date - clock_.Read().ts);
 }
 
 void Sequencer::AddVerdict(Verdict verdict) {
