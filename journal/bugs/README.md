@@ -5,6 +5,8 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
+| [An age shows a write too soon, across a stall under a leader of 0.3.0](ages-across-a-stall-of-an-old-leader.md) | open | none yet |
+| [Just after a stall of the store, an age gets ERR though the clocks are right](ages-refused-after-a-stall.md) | open | none yet |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
 | [Some dates are still inexact or refused](dates-that-are-not-exact.md) | open | none yet |
@@ -17,6 +19,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [Defences that only a private network supplies](missing-defences.md) | open. Each needs a new feature, and none was tried. | none yet |
+| [A new leader can refuse near deadlines though no time was lost to a freeze](new-leader-overstates-lost-time.md) | open | none yet |
 | [No large value committed on a MinIO that took 0.7 s over a request](no-time-to-upload.md) | open | none yet |
 | [An earlier build waits, and does not exit, on a store whose only mark is in the log](old-build-waits-on-a-marked-log.md) | not a bug of this release, and now documented | none |
 | [A leader of 0.2.0 acknowledges a write after the upgrade, if the store lets its creates replace objects](old-leader-replaces-its-fence.md) | open | none |
@@ -29,6 +32,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A proxy that repeats an old write, while MinIO hides the log's end, loses a write](repeated-write-lowers-a-mark.md) | open. No fix can exist. | none |
 | [Eight elections in a row that are cut short leave no leader on MinIO](rounds-run-out.md) | open. It came with the fix of [a worse bug](false-miss-loses-writes.md). | none |
 | [A planned handover refuses writes if MinIO is distant](slow-handover-refuses-writes.md) | open | none yet |
+| [After slow replies from the store, near deadlines are refused for a minute](slow-replies-taken-for-lost-time.md) | open | none yet |
 | [Smaller refusals and needless failovers](smaller-refusals.md) | open | none yet |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
 | [A node on a slow store chased checkpoints for ever, and never started](start-chases-checkpoints.md) | open, where one request to the store outlasts the checkpoint interval. The node then exits, and says what to change. | two listings for each checkpoint that a node misses. |
@@ -178,6 +182,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [With deputies, a thawed leader showed a write absent after its deadline](frozen-panel-outlives-a-deadline.md) | fixed | while a write with `NOTAFTER` is on its way to the store, fresh reads wait for the store despite deputies, unless the leader's clock counts freezes. In a stall they then end at once, not at the deadline. |
 | [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | fixed | a backup that runs out of room copies its changes twice, and writes a root for each step. The first gigabyte of a backup or a restore has about five times as many tables. |
 | [A full or read-only cache disk at a node's first start stopped its service for good](full-cache-disk-stops-service.md) | fixed | none |
+| [Once the calendar was full, ages showed writes too soon](full-calendar-forgets-late-writes.md) | fixed | an age among the oldest of over 512 lines gets `ERR` if a write there was late, as a date already did. Each line is a byte longer. |
 | [A follower whose ingest was full could stay behind for as long as the load lasted](full-ingest-waits-for-warming.md) | fixed | after a jump or a full ingest, a node's first reads go to its peers and the store |
 | [On a MinIO with no inodes left, failovers stop sooner than in 0.3.0](full-inodes-end-failovers-sooner.md) | fixed | on MinIO a leader has 184 crumbs for its log, not 244 |
 | [Writes got FULL for 8 s after the store had room again](full-long-after-room-is-back.md) | fixed | none |
@@ -266,6 +271,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A held copy of a `repin` or a `config_set` undid a later one](late-repin-shortens-a-pin.md) | fixed | after a copy with no verdict, these calls take up to 3 s more than `timeout`. Like writes, they can be refused for a minute after a freeze of the leader's machine. |
 | [A backup's late root made the next backup store CORRUPT](late-root-spoils-the-next-backup-store.md) | fixed | none. Release 0.3.0 still refuses a store whose highest root is a stray, until later backups have passed that number |
 | [A twin that landed late cut off its successor's acknowledged writes](late-twin-blocks-the-log-for-good.md) | fixed | each election writes a twin of its fence, in place of reading the fence back. If the log ends in unconfirmed records, the candidate first copies those, which takes one more round trip and usually at most 4 MiB. A damaged twin now stops a replay, as a damaged fence does |
+| [After a late write and a failover, ages were as stale as that write was late](late-write-makes-ages-stale.md) | fixed | none |
 | [Two nodes that were cut off passed the lead between them for ever](lead-bounces-between-cut-nodes.md) | fixed | a new service on the peer port; a complaint has a body, and waits up to 100 ms for its dials |
 | [The lease runs out in the middle of a handover](lease-lapses-within-a-handover.md) | fixed | none |
 | [A killed backup's leftovers kept every later one from fitting](leftovers-wedge-backup-store.md) | fixed | A backup that runs out of room beside leftovers copies its rows twice. |
@@ -415,6 +421,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node took the store for rolled back after a late record had replaced a fence](replaced-fence-taken-for-a-rollback.md) | fixed | One more get in each collection, for an ended epoch that has late creates above its fence. An epoch whose fence was replaced may keep a lost election's fence as well as its highest record. |
 | [A store that replaces a record and then its twin loses a write](replaced-twin-loses-a-write.md) | fixed | a commit is followed by a look at the gate |
 | [A node on a narrow link never finished replaying the log](replay-jams-a-narrow-link.md) | fixed | None where a poll of 32 records takes under 3 s. Elsewhere a poll asks for fewer. |
+| [A node could crash as it exited, when a request outlived its store](request-outlives-its-store-at-exit.md) | fixed | none |
 | [`require-watch` gave nil for a transaction that had committed](require-watch-applies-twice.md) | fixed | a program must handle an error where its retry on nil used to do |
 | [The rerun of an interrupted restore gave no cause and no remedy](rerun-of-interrupted-restore.md) | fixed | none |
 | [A resent write with a large value got FULL, though it had committed](resent-large-write-gets-full.md) | fixed | none |
@@ -472,6 +479,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Full buffers closed small bystanders, whose writes then applied twice](small-holder-evicted.md) | fixed | a transaction of over 64 KiB can get `OVERLOADED` while it is queued, once three quarters of the buffers are in use |
 | [A snapshot's pin was lost, or outlived its use](snapshot-pins-across-forks.md) | fixed | a parent that has closed a snapshot keeps a thread, and sends `PINS` once a minute, while its children use the pin |
 | [Refused writes end fresh reads in a stall, despite deputies](stall-under-writes-stops-reads.md) | fixed | none |
+| [After a stall of the store's writes, dates showed a write 7 s before LATEST had](stalled-leader-serves-reads-unheard.md) | fixed | while the store takes reads but no writes, a leader with followers and no deputies serves `LATEST` and `RECENT` for one lease, where it did for up to 8 s. They are then held. |
 | [One stalled listing kept the logs of earlier epochs for four times as long](stalled-listing-stops-collection.md) | fixed | Where whole listings of the log really take over 3 s, each leader makes one more of them. |
 | [A partly sent value was held whole, and counted in part](stalled-replies-not-counted.md) | fixed | none |
 | [Short stalls halved the writes on a wide link to the store](stalls-shrink-a-wide-link.md) | fixed | on a link that suddenly becomes narrow, the leader takes one more round trip to notice. At 8 Mbit/s some reads are now refused too, in [a case that was already open](bulk-load-collapses-a-narrow-store.md). |

@@ -6,6 +6,7 @@
 #include "catalog/anchors.h"
 #include "catalog/roots.h"
 #include "layers/manifest.h"
+#include "log/listing.h"
 #include "store/object_id.h"
 
 namespace varve {
@@ -19,7 +20,7 @@ constexpr size_t kProbeBytesPerInterval = 8 * kMiB;
 std::optional<std::string_view> FolderOf(std::string_view name) {
   for (const std::string_view folder :
        {ObjectPrefix(ObjectKind::kBlob), ObjectPrefix(ObjectKind::kTable), kManifestPrefix,
-        kDeltaPrefix, kAnchorPrefix, kRootPrefix}) {
+        kDeltaPrefix, kAnchorPrefix, kRootPrefix, kReachedPrefix}) {
     if (name.starts_with(folder)) return folder;
   }
   return std::nullopt;

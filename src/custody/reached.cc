@@ -35,6 +35,8 @@ Task<> KeepReached(Store& store, ClusterId cluster, LastLed last_led) {
 }
 
 Task<Status> CheckReached(Store& store, ClusterId cluster) {
+  // There a note is a copy's, and stays for good. Only an election needs it.
+  if (NeedsLatches(store)) co_return kOk;
   CO_ASSIGN_OR_RETURN(const auto positions, co_await ListReached(store, cluster, Lane::kClient));
   for (const LogPosition position : positions) {
     CO_ASSIGN_OR_RETURN(const bool lost, co_await HasLost(store, cluster, position));

@@ -1,6 +1,6 @@
 // An empty object whose name says how far the log was confirmed, a moment ago. It shows the loss of
 // the last records to a node that has no note of its own (L9). A store with latches has marks
-// instead, but may be a copy of one without.
+// instead.
 #pragma once
 
 #include "base/task.h"

@@ -6,6 +6,7 @@ import pytest
 import redis
 from harness import varve, wait_until
 from s3_proxy import failure
+from small_disk import mounted_tmpfs
 
 DENIED = failure(403, "AccessDenied")
 
@@ -41,3 +42,13 @@ def test_status_fails_while_no_checkpoint_can_be_saved(minio, proxy, start_clust
     wait_for_blame(node, folder)
     proxy.intercept = lambda *_: None
     wait_until(lambda: status(node).returncode == 0, "health")
+
+
+def test_status_fails_while_the_leader_cannot_note_the_logs_length(tmp_path, start_cluster):
+    store = tmp_path / "store"
+    varve("init", "--store", store)
+    with mounted_tmpfs(tmp_path / "disk", "ro") as disk:
+        (store / "reached").symlink_to(disk)
+        node = start_cluster(1, store=store).leader()
+        wait_for_blame(node, "reached/")
+        node.kill()
