@@ -157,4 +157,22 @@ It also read these, and ran none.
 | `LongHandover.KeepsTheLease…` waits for the step down (bb2ff3f6) | As strict | It could take the old leader for the new. The write, the handover and the heir are demanded as before. |
 | `OpenBugAFollowerThatHasLostTheStore…` expects `UNAVAILABLE`, not `LAGGING` (fe989539) | As strict | It still demands the value, and is still expected to fail, with the word that the guarantees give. |
 
-One change is this model's own, and nobody has reviewed it: the simulator's recorder now notes a false miss of the watch's `HEAD`, as it did for every other request. No rule changed.
+One change is this model's own, and is judged below: the simulator's recorder now notes a false miss of the watch's `HEAD`, as it did for every other request. No rule changed.
+
+## With exact holds, faint headers and folders that refuse writes
+
+A model that wrote none of them read the changes after `707e34e4`, and ran nothing.
+
+| Change | Verdict | Why |
+| --- | --- | --- |
+| `UK,x` then `ID,b` is expected to fail (69fc608d) | **Looser,** since a fix was partly undone | The old test was not wrong, but no reader can meet both it and the manual. Such a header is now stored as a row with code 0, and so are its table's rows until one repeats a key. Three variants must still stop. The expected failure looks only at the exit code, and any exception satisfies it. |
+| Three inputs with the key `ID` are data again | As strict, for the promise of 0.3.0 | The same keys must be stored, now with no option and no warning. They no longer run with `--headers keep`. |
+| `test_a_faint_header_is_neither_stored_nor_skipped` puts `ID` below a gap | Slightly **looser** | The old input is now data, and is tried only without `--headers skip`. Nothing would notice if that option dropped its row `ID`. |
+| `test_status_fails_while_no_large_value…` awaits the blame (552cdb77) | **Looser** in time, and stricter otherwise | It was expected to fail, and its author saw it pass unchanged. It demanded code 1 straight after a refused upload. `status` may now say healthy for up to 60 s in each round, where the fix needs two failures a second apart. But it must name `blobs/`, so no other failure passes for it, and must recover with no further upload. |
+| `test_stopping_together.py` takes the best of five tries (858ec29a) | **Looser** than the patch that it came from, which CI never ran | The 6.5 s are the same, and start earlier. The old bug fails every try, but a drain that is too long only at times would pass. Neither form times the exit, or holds it to the manual's 5 s. |
+| `test_a_backup_with_no_voucher…` deletes from `deltas/` (f5d3c90d) | As strict | The voucher moved there. If another object were deleted, the refusals that it demands would not come. |
+| `WatchTap::Exists` notes a false miss (72290baa) | The old record was incomplete, and the new is slightly **looser** | No rule changed, but a false miss now excuses what a lost store does on that node, until shortly after the watch next reads the id. It does so even if the node shrugged the miss off. The object must exist both at the request and at the answer, so only an injected fault counts, and no wrong answer is excused. |
+| `NoteHolds` runs as a read leaves out a write, not at each answer | As strict | Every hold that widens a bound of an age still goes through `CheckHold`. One that is missed narrows the bounds, so it can fail a sound run but excuses nothing. |
+| `CheckHold` | Stricter | From the first commit it has the old 3%, and subtracts no more than before. The later commits and the leaders' clocks are further checks. As before, it cannot refute a hold if no client ever saw a later write. |
+| `CheckAge` ends a late line's hold where a successor's clock resumes | As strict or stricter | That end comes from the product's own `ResumedAfter`, but can only shorten a hold. The five bounds are unchanged. |
+| `lose_the_tail`; more names and reads in the tests of guards and `RECENT` | As strict or stricter | The same steps moved into a function, and every old case remains. |
