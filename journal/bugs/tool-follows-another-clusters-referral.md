@@ -2,7 +2,7 @@
 
 State: fixed. It came with [the fix that lets tools follow renamed nodes](login-locks-client-out.md).
 
-Cost: none
+Cost: if a node and the address that it referred to are both silent, a survey of the nodes takes 4 s, not 2
 
 **Found by** a model-made test of that fix.
 
@@ -12,6 +12,8 @@ Cost: none
 
 **Fix.** The tool first asks the node at the new address, and lists it only if it is of the same cluster.
 
+That fix dropped a referral whose address did not answer yet. A later model-made test then took the old address away, and `import` exited with 1. The tool now keeps a node's last referral while that node is silent, and asks there again.
+
 The Python client has no such fault. It lists the address too, but passes over any node of another cluster, before it sends a request.
 
-**Tests.** `test_a_tool_outlasts_an_outage_in_which_another_cluster_refers_it` and `test_a_client_passes_over_another_cluster_that_refers_it`.
+**Tests.** `test_a_tool_keeps_a_referral_to_an_address_that_answers_only_later`, `test_a_tool_outlasts_an_outage_in_which_another_cluster_refers_it` and `test_a_client_passes_over_another_cluster_that_refers_it`.

@@ -83,6 +83,8 @@ Task<Result<std::vector<NodeEntry>>> NodeList::Ask(size_t node, Duration timeout
   std::optional<std::string> referral;
   Result<Answer> answer = co_await Question(address(node), /*referred=*/false, timeout, referral);
   nodes_[node].health = answer.ok() ? answer->health : Health::kSilent;
+  if (referral || answer.ok()) nodes_[node].referral = referral;
+  referral = nodes_[node].referral;
   // A referral proves only the password, which another cluster may share.
   if (referral && !credentials_.advertised.contains(*referral)) {
     std::ignore = co_await Question(*referral, /*referred=*/true, timeout, referral);

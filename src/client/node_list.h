@@ -36,6 +36,8 @@ class NodeList {
   struct Node {
     std::string address;
     Health health = Health::kFresh;
+    // Kept while the node is silent, since that address may answer only later.
+    std::optional<std::string> referral = std::nullopt;
   };
 
   struct Answer {

@@ -7,6 +7,7 @@ import socketserver
 import subprocess
 
 import pytest
+import redis
 import varve
 from harness import fetch, wait_until
 from harness import varve as run
@@ -119,6 +120,36 @@ def test_a_running_tool_follows_a_node_that_advertises_another_name(start_cluste
     if tool.returncode != 0:
         pytest.fail(complaint.decode())
     assert wait_until(lambda: node.call("GET", "second")) == b"2"
+
+
+def test_a_tool_keeps_a_referral_to_an_address_that_answers_only_later(
+    start_cluster, password_file
+):
+    options = {"password_file": password_file, "client_options": {"password": PASSWORD}}
+    [node] = start_cluster(1, **options).nodes
+    new_host, heard = "127.0.0.3", bytearray()
+
+    class HangUp(socketserver.BaseRequestHandler):
+        def handle(self):
+            with contextlib.suppress(ConnectionError):
+                heard.extend(self.request.recv(65536))
+
+    command = [BINARY, "import", "-q", "--node", node.address, "--password-file", password_file]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as tool:
+        tool.stdin.write(b'{"key": "first", "value": "1"}\n')
+        tool.stdin.flush()
+        wait_until(lambda: node.call("GET", "first"), "the first row")
+        with serving(HangUp, node.port, new_host):
+            node.options["advertise"] = new_host
+            node.restart()
+            wait_until(lambda: b"LOGIN" in heard, "it to follow the referral")
+            node.stop()
+        node.options["listen"] = f"{new_host}:{node.port}"
+        node.start(wait=False)
+        with redis.Redis(new_host, node.port, password=PASSWORD) as moved:
+            wait_until(lambda: moved.set("ready", "yes"), "the node at its new address")
+        complaint = tool.communicate(b'{"key": "second", "value": "2"}\n')[1]
+    assert tool.returncode == 0, complaint
 
 
 @pytest.fixture
