@@ -390,6 +390,8 @@ Task<> Connection::HoldWrites() {
   for (Backoff backoff(1ms, 20ms); guard_.holds_writes() || close_in_doubt_;) {
     if (guard_.holds_writes()) {
       co_await Sleep(LateWriteGuard::kLateCloseTime);
+      // A thread that was not running can meet that timer before it polls, and so before a close.
+      co_await Sleep(1ms);
       ++looks;
       const bool held_requests = guard_.holds_requests();
       guard_.OnHoldLook(Now(), progress(stream_.UnreadBytes()));

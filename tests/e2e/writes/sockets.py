@@ -17,6 +17,15 @@ class OverwrittenError(Exception):
     pass
 
 
+class OverranError(Exception):
+    """A busy machine held up the test itself, so what it sent is not what a promise covers."""
+
+
+def check_before(deadline):
+    if time.monotonic() >= deadline:
+        raise OverranError
+
+
 def deafen(wire):
     """Makes the kernel drop every packet that comes for this socket, as a cut would."""
     accept_nothing = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
@@ -68,6 +77,7 @@ def give_up_while_busy(leader, wire, key, wait):
 
 
 def hide_a_cut_in_a_pause(node, wire, seconds, sent_first=b""):
+    """Gives the time until which the node is sure to expect what the cut held up."""
     assert wire("PING") == "PONG"
     node.pause()
     wire.send(sent_first)
@@ -76,16 +86,27 @@ def hide_a_cut_in_a_pause(node, wire, seconds, sent_first=b""):
     time.sleep(seconds)
     heal(wire)
     time.sleep(1.5)  # The kernel's next probe is answered.
+    resumed = time.monotonic()
     node.resume()
+    return resumed + seconds + 1.5 + 1  # The pause's length, plus 1 s.
 
 
 def expect_newer_values_to_stay(node, connect, deliver_late, tries=5):
     """`deliver_late(wire, key)` sets the key to "newer", and lets an older write through.
 
     On a slow machine a try can end in a reset or a refusal, so one that ends well proves little.
+    One that overran does not count, and is made again.
     """
-    for key in range(tries):
-        with contextlib.suppress(ConnectionError):
-            deliver_late(connect(node), key)
+    judged = 0
+    for key in range(10 * tries):
+        try:
+            with contextlib.suppress(ConnectionError):
+                deliver_late(connect(node), key)
+        except OverranError:
+            continue
         if wait_until(lambda key=key: node.call("GET", key)) != b"newer":
             raise OverwrittenError
+        judged += 1
+        if judged == tries:
+            return
+    raise AssertionError(f"only {judged} tries were on time")

@@ -12,6 +12,7 @@ import pytest
 from harness import PATIENCE, wait_until
 from rig.resp import frame
 from writes.sockets import (
+    check_before,
     deafen,
     expect_newer_values_to_stay,
     heal,
@@ -90,12 +91,15 @@ def test_a_write_that_a_short_cut_held_applies_only_if_its_client_still_waits(
 def test_a_close_after_a_cut_that_a_pause_hid_is_giving_up(lone, connect, seconds):
     def reply_after_a_cut():
         wire = connect(lone)
-        hide_a_cut_in_a_pause(lone, wire, seconds)
+        expected_until = hide_a_cut_in_a_pause(lone, wire, seconds)
         wait_until(lambda: lone.call("SET", "k", "newer"))
         time.sleep(1.5)  # Until the resend. Just after a pause any close is giving up.
         with contextlib.suppress(OSError):  # On a slow machine the cut may end in a reset.
             send_with_the_close(wire, frame("SET", "k", "abandoned"))
-        return wire.rest()
+        on_time = time.monotonic() < expected_until
+        reply = wire.rest()
+        # A write that the test itself sent too late is an ordinary one, and may be served.
+        return reply if on_time or reply != b"+OK\r\n" else None
 
     assert wait_until(reply_after_a_cut, timeout=60).startswith(b"-LAGGING")
     assert wait_until(lambda: lone.call("GET", "k")) == b"newer"
@@ -221,9 +225,11 @@ def test_a_client_that_never_comes_back_is_forgotten(lone, connect):
 
 
 def close_in_the_next_segment(wire, request):
+    held_until = time.monotonic() + 0.25
     wire.send(request)
     time.sleep(0.2)  # Less than a suspect write is held.
     wire.socket.shutdown(socket.SHUT_WR)
+    check_before(held_until)
 
 
 @pytest.mark.parametrize("resend", [send_with_the_close, close_in_the_next_segment])
@@ -231,10 +237,31 @@ def test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waitin
     lone, connect, resend
 ):
     def deliver_late(wire, key):
-        hide_a_cut_in_a_pause(lone, wire, 2.5, sent_first=frame("PING"))
+        expected_until = hide_a_cut_in_a_pause(lone, wire, 2.5, sent_first=frame("PING"))
         wait_until(lambda: lone.call("SET", key, "newer"))
         time.sleep(2)  # Until the resend.
         resend(wire, frame("SET", key, "abandoned"))
+        check_before(expected_until)
         wire.rest()
 
     expect_newer_values_to_stay(lone, connect, deliver_late)
+
+
+def test_a_close_that_comes_during_a_hold_counts_though_the_node_was_not_running(lone, connect):
+    def deliver_late(wire, key):
+        expected_until = hide_a_cut_in_a_pause(lone, wire, 2.5)
+        wait_until(lambda: lone.call("SET", key, "newer"))
+        time.sleep(2)  # Until the resend.
+        held_until = time.monotonic() + 0.25
+        wire.send(frame("SET", key, "abandoned"))
+        time.sleep(0.05)
+        lone.pause()
+        try:
+            wire.socket.shutdown(socket.SHUT_WR)
+            check_before(min(held_until, expected_until))
+            time.sleep(0.22)  # Past the end of the hold, but too short to be noticed as a pause.
+        finally:
+            lone.resume()
+        wire.rest()
+
+    expect_newer_values_to_stay(lone, connect, deliver_late, tries=3)
