@@ -176,3 +176,4 @@ A model that wrote none of them read the changes after `707e34e4`, and ran nothi
 | `CheckHold` | Stricter | From the first commit it has the old 3%, and subtracts no more than before. The later commits and the leaders' clocks are further checks. As before, it cannot refute a hold if no client ever saw a later write. |
 | `CheckAge` ends a late line's hold where a successor's clock resumes | As strict or stricter | That end comes from the product's own `ResumedAfter`, but can only shorten a hold. The five bounds are unchanged. |
 | `lose_the_tail`; more names and reads in the tests of guards and `RECENT` | As strict or stricter | The same steps moved into a function, and every old case remains. |
+| Two tests in `test_late_after_a_cut.py` repeat a try that they sent too late | The old tests were wrong on a busy machine, and the new are slightly **looser** | They drop only a try that missed the manual's limits: 0.25 s for the close, and the pause's length plus 1 s for the write. As many are judged, and too few on time fail the test. But a slow reply to the newer write makes a try late too. So a fault that shows only when the node is slow after its pause is retried away. |
