@@ -96,3 +96,19 @@ The method is the same. The host was busy in each build's first run. No answer w
 | MinIO: reads, p50 | 2.30, 2.30, 2.18 | 3.42, 2.98, 2.98 |
 | MinIO: writes, p50 | 7.9, 8.2, 6.9 | 25.1, 19.2, 18.7 |
 | MinIO: writes, p99 | 20, 22, 17 | 75, 31, 30 |
+
+## Again, at f4ac93e6
+
+The method is the same, and the host was quiet. No answer was wrong, and no request failed. On a directory every run held, and on MinIO none did.
+
+| Waits in ms | dc27ab18 | f4ac93e6 |
+| --- | --- | --- |
+| Directory: reads, p50 | 0.89, 0.90, 0.89 | 0.96, 0.94, 0.99 |
+| Directory: reads, p99 | 1.84, 1.90, 1.87 | 2.11, 1.98, 2.18 |
+| Directory: writes, p50 | 2.94, 2.94, 3.01 | 3.39, 3.46, 3.74 |
+| Directory: writes, p99 | 5.2, 4.4, 7.7 | 5.6, 7.2, 10.1 |
+| MinIO: reads, p50 | 2.08, 2.08, 2.11 | 2.98, 3.10, 3.39 |
+| MinIO: reads, p99 | 8.3, 8.1, 8.4 | 9.3, 9.6, 11.0 |
+| MinIO: writes, p50 | 6.7, 6.5, 7.0 | 18.4, 19.7, 23.0 |
+| MinIO: writes, p99 | 16, 16, 17 | 30, 42, 39 |
+| CPU seconds of the whole machine | 607, 573, 582 | 697, 709, 718 |

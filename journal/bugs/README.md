@@ -215,6 +215,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [With MinIO's drives away in turn, `restore` gave an older backup as the latest](hidden-root-restores-an-older-backup.md) | fixed, unless the backup that stopped was run with 0.3.0, and drives hid from it the voucher of the one before, but not its root or manifest | one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it. Each root takes about seven more small requests. After a backup that stopped as it committed, or one of an earlier release, `backup` and `restore --at LATEST` wait 2.3 s, and fail while a drive is away |
 | [`init`, `restore` and `backup` replaced a store that absent drives hid](hidden-store-taken-for-empty.md) | fixed, but open where a proxy hides every sign that the server is MinIO | no store is made in MinIO while one of its drives is away. Behind a proxy that drops MinIO's headers, even a lone drive needs `admin:StorageInfo`. |
 | [HISTORY stopped at 100,000 versions with no sign](history-stops-silently.md) | fixed | none |
+| [A held write was applied though its client had closed in time](hold-ends-before-the-close-is-seen.md) | fixed | a write that is held after a cut or a pause waits 1 ms longer for each 0.25 s |
 | [The horizon moved a moment early after a change of leader](horizon-early-after-handover.md) | fixed | The cluster's state gains a list of up to 16 spans. For one retention after a change of leader, the horizon trails further by the time that was made up: usually a few milliseconds, and at most 1 s for each change. |
 | [A host clock that stops with the guest was trusted](host-clock-that-stops-with-the-guest.md) | fixed | on Hyper-V, and where `vmclock` is the only host clock, fresh reads make the round trip that they make without one. |
 | [An HTTP header that came in pieces had no limit](http-header-without-bound.md) | fixed | none |
@@ -229,13 +230,14 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`import` dropped a character after a line break in a quoted cell](import-drops-mark-inside-cell.md) | fixed | none |
 | [`import` dropped rows that resembled the header, and stored decoration as keys](import-guesses-what-is-data.md) | fixed | some files that used to pass now stop with a message, and need one option. Importing a million rows takes the same CPU time, about 1 s. |
 | [An import from a quiet pipe never reported a failure](import-hangs-on-quiet-pipe.md) | fixed | none |
-| [`import` committed nothing while rows trickled in](import-holds-rows-that-trickle.md) | fixed | a slow pipe makes about a commit a second |
+| [`import` committed nothing while rows trickled in](import-holds-rows-that-trickle.md) | fixed for whole lines. Open where the pipe pauses within a line. | a slow pipe makes about a commit a second |
 | [`import` overwrote or dropped rows, and exited with 0](import-judges-rows-by-one-cell.md) | fixed for these files. [A line that is written just like the data](import-stores-words-as-keys.md) still passes. | some sound files now need `keep`, such as one whose first column can hold `Total`. In a pipe, a row after a blank line waits for the next line. |
 | [The last line of an import had no timestamp, or a misleading count](import-last-line.md) | fixed | `import` remembers up to a million hashes of keys, about 18 MB |
 | [Over a narrow link an import timed out its own commits](import-narrow-link.md) | fixed | an import starts with 2 commits under way, and reaches 16 after three round trips |
 | [A suspended import sent a commit again after its token had expired](import-resends-after-stop.md) | fixed | a commit that has been in doubt for 60 s is given up |
 | [One node with no room for clients stopped every import](import-stops-at-busy-node.md) | fixed | none |
 | [`import` stopped at plain rows that 0.3.0 read rightly](import-stops-at-plain-rows.md) | fixed. It came with the fixes for [a second table](import-takes-a-table-of-other-names.md) and [a second header](import-stores-words-as-keys.md). | a header with only a faint sign is stored as a row again, and so are its table's rows until one repeats a key |
+| [Ctrl-C made `import` store the half row of a dying writer](import-stores-half-a-row.md) | fixed. It came with [the wait after a signal](import-writes-after-it-has-exited.md), and was in no release. | a pipe whose last line has no line end takes 0.2 s longer |
 | [`import` stores another header, or free text, among keys that are words](import-stores-words-as-keys.md) | fixed where the line is set apart, or differs from the keys. Elsewhere no reader can tell. | a real row that looks so takes `--headers keep` |
 | [`import` took a second table with other names for rows of the first](import-takes-a-table-of-other-names.md) | fixed where a gap or a Markdown rule sets it apart. [The rest](import-stores-words-as-keys.md) has no sign. | a real row that looks so takes `--headers keep` |
 | [A row of a failed import landed on a newer value](import-writes-after-it-has-exited.md) | fixed | an import that fails, or is stopped with a commit unanswered, exits up to about 9 s later, and more on a narrow link |
@@ -516,7 +518,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A token expired before its write had landed](token-expires-in-a-stall.md) | fixed | tokens are kept longer by the length of each stall |
 | [A copy of a write could outlive its token inside a node](token-outlived-in-node.md) | fixed | a token's row is kept for 210 s, not 105 |
 | [The configuration file was not read as TOML](toml-misread.md) | fixed | the build needs toml++, and text without quotes is now refused |
-| [A tool kept another cluster's referral, and then exited in a short outage](tool-follows-another-clusters-referral.md) | fixed. It came with [the fix that lets tools follow renamed nodes](login-locks-client-out.md). | none |
+| [A tool kept another cluster's referral, and then exited in a short outage](tool-follows-another-clusters-referral.md) | fixed. It came with [the fix that lets tools follow renamed nodes](login-locks-client-out.md). | if a node and the address that it referred to are both silent, a survey of the nodes takes 4 s, not 2 |
 | [`backup` and `restore` exited with 2 as one drive of MinIO returned and another left](tools-blame-the-store-as-drives-change.md) | fixed | on any S3 server but Amazon's, the tools take 3 s to refuse a mistyped bucket. With several drives they take 2.3 s to refuse an unsafe store. Both exit with 1 if MinIO has a drive away, or withholds its list |
 | [The tools gave up when five neighbouring nodes were silent](tools-give-up-on-lost-zone.md) | fixed | a retry waits up to 2 s for all nodes to be asked |
 | [The tools never learned of nodes that joined](tools-miss-new-nodes.md) | fixed | each tool makes one short connection every 2 s |
