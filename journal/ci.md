@@ -101,3 +101,15 @@ The simulated cluster of 256 nodes ran out of its 900 s, where it needs 325 s of
 **Seeds that pass by their schedule.** With `--failing-minio`, seeds 388 and 375 in turn missed the promised time to replace a cut-off leader on a slow store, since [latches](latches.md) had added six requests.
 Two were then taken out: the look runs beside the start's reading of the id, and a proved end needs no listing. But the seeds' courses moved too, and 1 of the next 1,500 still failed (804).
 So [that bug](bugs/failover-takes-thirty-requests.md) is open, and any change to the simulated code can bring it into the fixed seeds.
+
+**Another planted bug that went uncaught.** One more listing in an election moved every schedule, and the scenario that had caught `runoff_not_awaited` passed with it. The hunt then ran out of time among the seeds.
+A unit test of `Election` now catches it, whatever the schedule.
+
+**A run at f6f406f2, beside other work,** at a load of up to 250. It found that, and [a hold that ended before a close was seen](bugs/hold-ends-before-the-close-is-seen.md). These were not cured:
+
+| Failure | What is known |
+| --- | --- |
+| The audit on MinIO, seed 564660 | Two failovers took 3.5 and 5 s, and it said that the machine was too busy. In each, MinIO's threads stalled for over 0.8 s. |
+| The cluster of 256 nodes took 40.7 million events | It takes 13 million since the schedule moved again. Why that run was three times as long was not traced. |
+| Seed 30046205 passed its limit of CPU time under TSan | It takes 26 s of 140 since the schedule moved again. Not traced either. |
+| The `terabytes` benchmark under TSan | A node gave its loader no answer for 6 s. Not traced. |

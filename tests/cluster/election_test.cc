@@ -63,6 +63,15 @@ TEST_F(ElectionTest, StartsOverWithEachRecord) {
   EXPECT_EQ(LookAt(3s), kKnock);
 }
 
+// Twice as long as its own campaign took, and then three rounds.
+TEST_F(ElectionTest, LeavesTheRivalThatReplacedItsClaimTimeForTheRunoff) {
+  given_.request = 200ms;
+  given_.requests_in_a_runoff = 5;
+  tail_.OnLastClaim(2, kBegin);
+  election_.OnOverwritten(2, kBegin, kBegin + 100ms);
+  EXPECT_EQ(ClaimTime(100ms), 3300ms);
+}
+
 TEST_F(ElectionTest, WaitsLongerOnASlowStore) {
   given_.request = 400ms;
   given_.requests_in_a_create = 2;
