@@ -132,6 +132,51 @@ TEST_F(ExactDates, LeaveOutAWriteThatItsLeaderLackedThroughAStallOfCreates) {
   EXPECT_THAT(found, AnyOf("old", "ERR"));
 }
 
+// Its leader answers no probe. See journal/bugs/slow-leader-serves-reads-unheard.md.
+class DatesOnATooSlowStore : public ExactDates {
+ protected:
+  DatesOnATooSlowStore() {
+    cluster_.store().conditions().dates = StoreDates::kExact;
+    AddNodes(3);
+    SetStoreLatency(cluster_, 1100ms);
+    cluster_.RunFor(90s);
+  }
+
+  // TestCluster::leader would wait for one that answers.
+  TestNode& SlowLeader() {
+    for (TestNode& node : cluster_.nodes()) {
+      if (node.view()->leading) return node;
+    }
+    return cluster_.leader();
+  }
+
+  // What a date shows, under the next leader, if LATEST lacked "new" at `lacked_at`.
+  std::string ShownBefore(Timestamp lacked_at) {
+    cluster_.RunFor(30s);
+    EXPECT_EQ(cluster_.leader().Get("k"), "new");
+    return cluster_.leader().Get("k", When::Date(lacked_at - kTooSoon));
+  }
+};
+
+TEST_F(DatesOnATooSlowStore, OpenBugShowAWriteThatItsLeaderLackedThroughAStall) {
+  TestNode& leader = SlowLeader();
+  SimStore::Trap records(cluster_.store(), Creates("log/", leader), Fate::kHoldReply);
+  SimStore::Trap others(cluster_.store(), {.op = StoreOp::kCreate}, Fate::kFail);
+  auto write = leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
+  Timestamp lacked_at = TrueDate();
+  cluster_.RunFor(2500ms);
+  SetStoreLatency(cluster_, 1ms);
+  for (const Timestamp end = lacked_at + 6s; TrueDate() < end; cluster_.RunFor(100ms)) {
+    const Timestamp sent = TrueDate();
+    if (leader.Get("k") == "old") lacked_at = sent;
+  }
+  leader.Kill();
+  others.Release();
+  records.Release();
+  const std::string found = ShownBefore(lacked_at);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "new");
+}
+
 TEST(DatesAfterAPause, LeaveOutWhatATrustedLeadersLeaseServedLatestWithout) {
   TestCluster cluster({.node = {.trust_clock = true}});
   cluster.store().conditions().dates = StoreDates::kExact;
@@ -188,6 +233,25 @@ TEST(AgesUnderRelease030, OpenBugShowAStalledWriteTooSoon) {
   ASSERT_EQ(view.InEffectAt(kWrite + 1s), kWrite - 1us);
   view.late.Forget(view.dated_ts);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(view.InEffectAt(kWrite + 1s), kWrite - 1us), "InEffectAt");
+}
+
+// Nor does it know the calendar, so the state that it logs lacks the lines of earlier leaders.
+TEST_F(ExactDates, OpenBugAgesShowAnEarlierStalledWriteTooSoonAfterATermOfRelease030) {
+  AddNodes(3);
+  const Timestamp date = LandLate(4s);
+  cluster_.RunFor(10s);
+  View view = *cluster_.leader().view();
+  const Timestamp before_it = view.state->calendar.InEffectAt(date, view.dated_ts);
+  const auto leaves_it_out = [&, ago = view.applied_ts() - date] {
+    const ReadRequest request{When::Ago(ago), view.applied_by - 1s};
+    const Result<Timestamp> ts = ChooseTimestamp(request, view, view.applied_by, false);
+    return ts.ok() ? *ts <= before_it : ts.Is(ErrorCode::kInvalid);
+  };
+  ASSERT_TRUE(leaves_it_out());
+  ClusterState state = *view.state;
+  state.calendar = {};
+  view.state = std::make_shared<const ClusterState>(state);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leaves_it_out()), "leaves_it_out");
 }
 
 TEST(AgesOnASlowStore, AreServedAndShowNoWriteTooSoon) {
