@@ -1,8 +1,8 @@
 # After a stall of a store that was already too slow, dates show a write 5 s before LATEST did
 
-State: open
+State: partly fixed
 
-Cost: none yet
+Cost: on a store that is too slow for the lease, a leader with followers and no deputies holds `LATEST` and `RECENT` until its next record is confirmed
 
 **Found by** a model-made check of clients' records. For 7 s or more each PUT to MinIO took 2.1 s. Then PUTs failed for 5 s while GETs went on, and the leader was killed.
 
@@ -11,4 +11,13 @@ Cost: none yet
 **Cause.** A leader whose store is too slow for its lease answers no probe. [The rule that it then proves no read](stalled-leader-serves-reads-unheard.md) left that case out, since its log goes on.
 A successor dates an unconfirmed write by its landing, or by the last that it heard of the leader's clock, and no later.
 
-**Test.** `DatesOnATooSlowStore.OpenBugShowAWriteThatItsLeaderLackedThroughAStall`.
+**Fix.** The exception is gone. Only the look that follows a record proves such a leader's reads, so they stop when the log does. The first case then gave at most 0.42 s in six rounds.
+
+**What is left,** on such a store, if the leader ends before it logs the delay. Both were seen only in simulation.
+
+- With deputies, the leader's regular looks go on proving reads through the stall.
+- If the reply to an earlier record is held up, the look that follows it proves reads without a later record, which may have landed seconds before.
+
+Either needs a successor that counts the proofs that it had after the last word of the leader's clock. That changes how every failover is dated, and there was no time to try it.
+
+**Tests.** `DatesOnATooSlowStore`, whose `OpenBug...` cases show what is left.

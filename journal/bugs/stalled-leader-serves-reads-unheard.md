@@ -18,6 +18,6 @@ followers replace the leader. But nobody could write a claim, so the gate stayed
 | Go on answering probes | Followers take a reply for a sign of a working leader. |
 | Date a record whose mark is down by the takeover | Only MinIO's records have marks. |
 
-**What is left.** On a store that is too slow for any lease, a leader answers no probe and [still serves reads](slow-leader-serves-reads-unheard.md).
+**What is left.** On a store that is too slow for any lease, a leader answers no probe and [can still serve reads](slow-leader-serves-reads-unheard.md).
 
 **Test.** `ExactDates.LeaveOutAWriteThatItsLeaderLackedThroughAStallOfCreates`.

@@ -97,8 +97,8 @@ Task<Status> Prover::ProveBy(Task<Status> (Gate::*look)()) {
   open_at_ = std::max(open_at_, sent_at);
   const Duration serving = sequencer_.ServingTime();
   node_.replica.ServeUntil(sent_at + serving);
-  // On a store that is too slow for any lease it answers no probe, though the log goes on.
-  gate_->SetStallsAt(serving > 0s ? open_at_ + serving : Instant::max());
+  // On a store that is too slow for any lease it answers no probe, so reads wait for a record.
+  gate_->SetStallsAt(open_at_ + serving);
   node_.replica.Prove(due_writes_->Limit(
       {Proof::Source::kLeader, sent_at, node_.replica.applied_slot(), gate_->ProofDate()},
       freezes.counted() || look == &Gate::LookInStore));

@@ -138,16 +138,32 @@ class DatesOnATooSlowStore : public ExactDates {
   DatesOnATooSlowStore() {
     cluster_.store().conditions().dates = StoreDates::kExact;
     AddNodes(3);
-    SetStoreLatency(cluster_, 1100ms);
-    cluster_.RunFor(90s);
   }
 
-  // TestCluster::leader would wait for one that answers.
-  TestNode& SlowLeader() {
+  // Gives the leader. TestCluster::leader would wait for one that answers.
+  TestNode& SlowDown() {
+    SetStoreLatency(cluster_, 1100ms);
+    cluster_.RunFor(90s);
     for (TestNode& node : cluster_.nodes()) {
       if (node.view()->leading) return node;
     }
     return cluster_.leader();
+  }
+
+  // Lands "new" unknown to the leader. Gives the date of its last LATEST read that lacked it.
+  Timestamp StallAndKill(TestNode& leader) {
+    SimStore::Trap records(cluster_.store(), Creates("log/", leader), Fate::kHoldReply);
+    SimStore::Trap others(cluster_.store(), {.op = StoreOp::kCreate}, Fate::kFail);
+    auto write = leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
+    Timestamp lacked_at = TrueDate();
+    cluster_.RunFor(2500ms);
+    SetStoreLatency(cluster_, 1ms);
+    for (const Timestamp end = lacked_at + 6s; TrueDate() < end; cluster_.RunFor(100ms)) {
+      const Timestamp sent = TrueDate();
+      if (leader.Get("k") == "old") lacked_at = sent;
+    }
+    leader.Kill();
+    return lacked_at;
   }
 
   // What a date shows, under the next leader, if LATEST lacked "new" at `lacked_at`.
@@ -158,21 +174,35 @@ class DatesOnATooSlowStore : public ExactDates {
   }
 };
 
-TEST_F(DatesOnATooSlowStore, OpenBugShowAWriteThatItsLeaderLackedThroughAStall) {
-  TestNode& leader = SlowLeader();
-  SimStore::Trap records(cluster_.store(), Creates("log/", leader), Fate::kHoldReply);
+TEST_F(DatesOnATooSlowStore, LeaveOutAWriteThatItsLeaderLackedThroughAStall) {
+  EXPECT_THAT(ShownBefore(StallAndKill(SlowDown())), AnyOf("old", "ERR"));
+}
+
+TEST_F(DatesOnATooSlowStore, OpenBugShowAWriteThatDeputiesLetItsLeaderLackThroughAStall) {
+  ASSERT_EQ(Outcome(cluster_.leader().Submit(Configure{.deputies = 2})), "OK");
+  cluster_.RunFor(5s);
+  const std::string found = ShownBefore(StallAndKill(SlowDown()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "new");
+}
+
+// The look that follows an earlier record proves reads too. No record says that it was late.
+TEST_F(DatesOnATooSlowStore, OpenBugShowAWriteThatLandedLongBeforeAnEarlierRecordsReply) {
+  TestNode& leader = SlowDown();
+  SimStore::Trap earlier(cluster_.store(), Creates("log/", leader, 1), Fate::kHoldReply);
+  WaitUntilCaught(cluster_, earlier);
+  SimStore::Trap later(cluster_.store(), Creates("log/", leader, 3), Fate::kHoldReply);
   SimStore::Trap others(cluster_.store(), {.op = StoreOp::kCreate}, Fate::kFail);
   auto write = leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
-  Timestamp lacked_at = TrueDate();
-  cluster_.RunFor(2500ms);
+  cluster_.RunFor(3s);
   SetStoreLatency(cluster_, 1ms);
-  for (const Timestamp end = lacked_at + 6s; TrueDate() < end; cluster_.RunFor(100ms)) {
-    const Timestamp sent = TrueDate();
-    if (leader.Get("k") == "old") lacked_at = sent;
-  }
+  const Timestamp lacked_at = TrueDate();
+  auto read = leader.GetAsync("k");
+  cluster_.RunFor(100ms);
+  earlier.Release();
+  ASSERT_EQ(read.get(), "old");
   leader.Kill();
   others.Release();
-  records.Release();
+  later.Release();
   const std::string found = ShownBefore(lacked_at);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "new");
 }
