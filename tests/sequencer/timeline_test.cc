@@ -7,6 +7,7 @@
 #include <random>
 #include <ranges>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
@@ -268,6 +269,27 @@ TEST(Dater, TakesNoLowerBoundFromAFastNodeThatTheStoreCannotBearOut) {
   }
   ASSERT_TRUE(dater.Settle(now, /*more=*/false, timeline));
   EXPECT_FALSE(timeline.spans.back().HasDates());
+}
+
+// Half of the nodes' clocks are an hour fast. A batch is closed at 1.3 s and lands at 9.3 s, and
+// the next leader logs these bounds for it.
+TEST(DatesAfterALateWrite, OpenBugLackItIfHalfOfTheClocksAreFast) {
+  const Timestamp before = kStart + 1s;
+  const Timestamp closed = kStart + 1300ms;
+  const Timestamp dated_ts = kStart + 12s;
+  Timeline timeline;
+  timeline.spans = {{kStart, before, /*date=*/{0s, 1h}, /*store=*/{0s, 10ms}},
+                    {before + 1us, closed, /*date=*/{8950ms, 1h}, /*store=*/{300ms, 310ms}},
+                    {kStart + 9400ms, dated_ts, /*date=*/{950ms, 1h}, /*store=*/{0s, 10ms}}};
+  Calendar calendar;
+  calendar.lines = {{kStart, kStart, before}};
+  calendar.Add({closed - 1ms, closed, 0s, /*acknowledged_after=*/8s, /*disputed=*/true});
+  const auto lacks_it = [&](Timestamp date) {
+    const Result<Timestamp> ts = calendar.AtDate(date, timeline, kStart, dated_ts);
+    return ts.ok() && *ts < closed - 1ms;
+  };
+  EXPECT_TRUE(lacks_it(kStart + 1100ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_it(kStart + 10s)), "lacks_it");
 }
 
 TEST(LeadersWord, SaysNothingOfATimestampThatASlewCouldHaveMadeAfterIt) {
