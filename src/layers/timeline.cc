@@ -23,11 +23,13 @@ Duration Shift(Lead lead) { return std::chrono::abs(lead.most) <= kClockGrain ? 
 Duration Shift(const Span& span) { return Shift(span.date); }
 
 // Of the true date. The two are logged within kClockTolerance of each other, before rounding. So if
-// they are further apart, the store's clock has since been set right.
+// they are further apart, the store's clock has since been set right. That does not follow if the
+// date is still in doubt: for a late batch, it may then go by the landing, and the store's by the
+// close.
 Lead TrueLead(const Span& span) {
   const Lead both = Hull(span.date, span.store);
   const Duration apart = both.width() - span.date.width() - span.store.width();
-  return apart > kClockTolerance ? span.date : both;
+  return span.HasDates() && apart > kClockTolerance ? span.date : both;
 }
 
 Duration Gained(const Span& earlier, const Span& later) {

@@ -7,7 +7,6 @@
 #include <random>
 #include <ranges>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
@@ -273,7 +272,7 @@ TEST(Dater, TakesNoLowerBoundFromAFastNodeThatTheStoreCannotBearOut) {
 
 // Half of the nodes' clocks are an hour fast. A batch is closed at 1.3 s and lands at 9.3 s, and
 // the next leader logs these bounds for it.
-TEST(DatesAfterALateWrite, OpenBugLackItIfHalfOfTheClocksAreFast) {
+TEST(DatesAfterALateWrite, DoNotLackItIfHalfOfTheClocksAreFast) {
   const Timestamp before = kStart + 1s;
   const Timestamp closed = kStart + 1300ms;
   const Timestamp dated_ts = kStart + 12s;
@@ -289,7 +288,7 @@ TEST(DatesAfterALateWrite, OpenBugLackItIfHalfOfTheClocksAreFast) {
     return ts.ok() && *ts < closed - 1ms;
   };
   EXPECT_TRUE(lacks_it(kStart + 1100ms));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lacks_it(kStart + 10s)), "lacks_it");
+  EXPECT_FALSE(lacks_it(kStart + 10s));
 }
 
 TEST(LeadersWord, SaysNothingOfATimestampThatASlewCouldHaveMadeAfterIt) {
