@@ -72,8 +72,8 @@ At 25b865fd, 18 of 80,000 seeds from 17000000 failed. None lost a write.
 | Seeds | Failure |
 | --- | --- |
 | 17064750 | **A date lacked writes** after a stall and a failover, with half of the clocks fast. [Fixed.](date-lacks-a-late-write.md) |
-| 17052304 | An age left out a write that a client had seen, by the check. The answer was right: the write was sent after the read. The clock was slewed by 1.4 ms while its batch was open. The checker had no sighting of that, and took it for time under way. Open. |
-| 17041336 | The same report, and a right answer too. The old leader's clock was 80 ms ahead of its successor's. The checker took a hold that ran to the end of the old clock to cover the successor's first commits, which no read could have left out by it. Open. |
+| 17052304 | An age left out a write that a client had seen, by the check. The answer was right: the write was sent after the read. The clock was slewed by 1.4 ms while its batch was open. The checker had no sighting of that, and took it for time under way. It now notes the gain at each batch that may be late, and the seed passes on the same schedule. |
+| 17041336 | The same report, and a right answer too. The old leader's clock was 80 ms ahead of its successor's. The checker took a hold that ran to the end of the old clock to cover the successor's first commits, which no read could have left out by it. A hold now ends at the newest timestamp that its node could read, and the seed passes on the same schedule. |
 | 17024900, 17062248, 17062274, 17063977, 17071520, and 17017766, 17038282 and 17078425 with `--deputies` | With deputies, [a node that had lost the store refused an age](smaller-refusals.md), with `UNAVAILABLE`. The blame is right, and not stale: each of its hundreds of requests for the date failed during the wait, the last within 11 ms of the reply. The checker allows that error only for a failed request for data. Open. |
 | 17046457, and 17058107 with `--deputies` | `OVERLOADED` for a write with a deadline, though the clock had lost too little time. Not traced. |
 | 17001740; 17019341, 17028953 and 17049966 with `--failing-minio`; 17078416 with `--deputies` | An error with no excuse: in turn `LAGGING` for an age, `UNAVAILABLE` for a missing table, `UNKNOWN`, `UNAVAILABLE` for a timeout, and `UNKNOWN`. Not traced. |

@@ -166,7 +166,9 @@ void Stage::NoteHolds(const View& view) {
     known = std::max(known, until);
   };
   for (const LateBatches::Entry& entry : view.late.entries()) {
-    if (!entry.IsPrompt()) hold(entry.first, entry.earliest);
+    history.readings.emplace(entry.last, entry.gained);
+    // No age reads past what is applied, and the next leader's clock may say those times again.
+    if (!entry.IsPrompt()) hold(entry.first, std::min(entry.earliest, view.applied_ts()));
   }
   const ClusterState& state = *view.state;
   for (const Calendar::Line& line : state.calendar.lines) {
