@@ -15,7 +15,8 @@ The store's were narrow, and so were held to the batch's close. The date's were 
 
 **Fix.** The store's bounds are dropped only from a span whose own are narrow. Nothing that is logged changes, so old spans are read rightly too.
 
-**What is left,** on paper. If most nodes are between 1 and 2 s fast, the date's bounds are narrow, and a late batch can still part them from the store's. A date may then lack it for under 1 s.
+**What is left.** If most nodes are between 1 and 2 s fast, the date's bounds are narrow, and a late batch can still part them from the store's. A date may then lack it for under 1 s.
 The cure would be for `Dater::Inherited` not to add that second to a landing. That changes what leaders log, and was not tried.
 
 **Tests.** `DatesAfterALateWrite.DoNotLackItIfHalfOfTheClocksAreFast` gives a timeline such bounds, and fails without the fix. The seed passes on the same schedule. It was not tried on real processes.
+`OpenBugLackItIfMostClocksAreUnderTwoSecondsFast` shows what is left.

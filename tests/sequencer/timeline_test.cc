@@ -7,6 +7,7 @@
 #include <random>
 #include <ranges>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
@@ -289,6 +290,40 @@ TEST(DatesAfterALateWrite, DoNotLackItIfHalfOfTheClocksAreFast) {
   };
   EXPECT_TRUE(lacks_it(kStart + 1100ms));
   EXPECT_FALSE(lacks_it(kStart + 10s));
+}
+
+// A batch lands 0.6 s after its close, and the next leader dates it.
+bool SeemsUnwrittenAfterItsLanding(Duration nodes_fast) {
+  const Timestamp before = kStart + 1s;
+  const Timestamp closed = before + 10ms;
+  const Timestamp landed = closed + 600ms;
+  Timeline timeline;
+  timeline.spans = {
+      {kStart, before, /*date=*/{std::min<Duration>(nodes_fast, 1s), nodes_fast}, {0s, 10ms}}};
+  UndatedBatch batch;
+  batch.closed = {closed};
+  batch.has_commits = true;
+  batch.read_at = {};
+  batch.landed = landed;
+  batch.age_when_read = 600ms;
+  UndatedBatch earlier = batch;
+  earlier.closed = {before};
+  earlier.landed = before + 1ms;
+  const ClusterTime began{landed + 1ms, /*gained=*/600ms};
+  const ClusterTime now{began.ts + 1ms, began.gained};
+  Dater dater(began, {}, kClockGrain);
+  dater.Inherit({earlier, batch});
+  dater.Close(began, now, {});
+  dater.HearStore(now.ts, now, now);
+  dater.HearNodes({nodes_fast + now.gained, nodes_fast + now.gained}, now.ts);
+  EXPECT_TRUE(dater.Settle(now, /*more=*/false, timeline));
+  return timeline.LacksNothing(closed - 1ms, landed + 500ms);
+}
+
+TEST(DatesAfterALateWrite, OpenBugLackItIfMostClocksAreUnderTwoSecondsFast) {
+  EXPECT_FALSE(SeemsUnwrittenAfterItsLanding(0s));
+  EXPECT_FALSE(SeemsUnwrittenAfterItsLanding(1h));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(SeemsUnwrittenAfterItsLanding(1800ms)), "SeemsUnwritten");
 }
 
 TEST(LeadersWord, SaysNothingOfATimestampThatASlewCouldHaveMadeAfterIt) {
