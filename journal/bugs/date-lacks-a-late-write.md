@@ -1,6 +1,6 @@
 # After a stall and a failover, a date lacked writes while half of the clocks were fast
 
-State: fixed, for clocks that are over 2 s fast
+State: fixed
 
 Cost: while the clocks disagree by over 1 s, dates during such a stall get `ERR`
 
@@ -13,10 +13,8 @@ without a later write that had been acknowledged by then. By the logged bounds, 
 But `TrueLead` drops those if they are over 1 s from the date's, which it takes to mean that the store's clock has been set right. Here the next leader's bounds for the late batch were 8.7 s apart for another reason.
 The store's were narrow, and so were held to the batch's close. The date's were wide, and so went by its landing, with that second added.
 
-**Fix.** The store's bounds are dropped only from a span whose own are narrow. Nothing that is logged changes, so old spans are read rightly too.
+**Fix.** `Dater::Inherited` no longer puts the earliest date of a landing after the store's. And the store's bounds are dropped only from a span whose own are narrow, which mends wide spans that are already logged.
 
-**What is left.** If most nodes are between 1 and 2 s fast, the date's bounds are narrow, and a late batch can still part them from the store's. A date may then lack it for under 1 s.
-The cure would be for `Dater::Inherited` not to add that second to a landing. That changes what leaders log, and was not tried.
+**The first attempt** was that second change alone. It left the bug if most nodes were between 1 and 2 s fast, since the date's bounds are then narrow.
 
-**Tests.** `DatesAfterALateWrite.DoNotLackItIfHalfOfTheClocksAreFast` gives a timeline such bounds, and fails without the fix. The seed passes on the same schedule. It was not tried on real processes.
-`OpenBugLackItIfMostClocksAreUnderTwoSecondsFast` shows what is left.
+**Tests.** `DatesAfterALateWrite.*`, one for each change, which fails without it. The seed passes with the second change on the same schedule. It was not tried on real processes.

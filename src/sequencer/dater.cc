@@ -121,9 +121,10 @@ std::deque<Timeline::Span> Dater::Inherited(const Timeline::Span& last, Each<Lea
   const Each<Lead> before{(last.HasDates() ? last.date : Hull(last.date, last.store)) + to_steady,
                           last.store + to_steady};
   const auto [date, store] = Between(before, after);
-  // The date's lead over the store's clock, which may have been set since.
-  const Lead apart{std::min(last.date.least - last.store.most, after[kNodes].least - store.most),
-                   std::max(last.date.most - last.store.least, date.most - after[kStore].least)};
+  // The date's lead over the store's clock, which may have been set since, or may be right.
+  const Lead apart{
+      std::min({last.date.least - last.store.most, after[kNodes].least - store.most, Duration{}}),
+      std::max(last.date.most - last.store.least, date.most - after[kStore].least)};
   // A copy of the store has the dates of the copying, so none of its records seems on time.
   const bool is_original = std::ranges::any_of(inherited_, [&](const UndatedBatch& batch) {
     return batch.landed && *batch.landed < batch.closed.steady() + before[kStore].most + 1s;

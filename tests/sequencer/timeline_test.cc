@@ -7,7 +7,6 @@
 #include <random>
 #include <ranges>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
@@ -320,10 +319,10 @@ bool SeemsUnwrittenAfterItsLanding(Duration nodes_fast) {
   return timeline.LacksNothing(closed - 1ms, landed + 500ms);
 }
 
-TEST(DatesAfterALateWrite, OpenBugLackItIfMostClocksAreUnderTwoSecondsFast) {
+TEST(DatesAfterALateWrite, DoNotLackItIfMostClocksAreUnderTwoSecondsFast) {
   EXPECT_FALSE(SeemsUnwrittenAfterItsLanding(0s));
   EXPECT_FALSE(SeemsUnwrittenAfterItsLanding(1h));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(SeemsUnwrittenAfterItsLanding(1800ms)), "SeemsUnwritten");
+  EXPECT_FALSE(SeemsUnwrittenAfterItsLanding(1800ms));
 }
 
 TEST(LeadersWord, SaysNothingOfATimestampThatASlewCouldHaveMadeAfterIt) {
