@@ -32,6 +32,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A proxy that repeats an old write, while MinIO hides the log's end, loses a write](repeated-write-lowers-a-mark.md) | open. No fix can exist. | none |
 | [Eight elections in a row that are cut short leave no leader on MinIO](rounds-run-out.md) | open. It came with the fix of [a worse bug](false-miss-loses-writes.md). | none |
 | [A planned handover refuses writes if MinIO is distant](slow-handover-refuses-writes.md) | open | none yet |
+| [After a stall of a store that was already too slow, dates show a write 5 s before LATEST did](slow-leader-serves-reads-unheard.md) | partly fixed | on a store that is too slow for the lease, a leader with followers and no deputies holds `LATEST` and `RECENT` until its next record is confirmed |
 | [After slow replies from the store, near deadlines are refused for a minute](slow-replies-taken-for-lost-time.md) | open | none yet |
 | [Smaller refusals and needless failovers](smaller-refusals.md) | open | none yet |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
@@ -110,6 +111,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A cut-off follower on a far store refuses reads by age](cut-off-follower-refuses-ages.md) | fixed | none |
 | [A damaged delta in the middle of a chain was found only by chance](damaged-delta-found-by-chance.md) | fixed | while its lists are over 32 KiB, a leader sends one more get a second, and reads at most about 1 MiB a second |
 | [Just after a thaw, a read by date showed writes from long after that date](date-just-after-a-thaw.md) | fixed | a date waits about a second for its evidence, so one in the log's last 2 s needs a leader. A new leader lists one record. |
+| [After a stall and a failover, a date lacked writes while half of the clocks were fast](date-lacks-a-late-write.md) | fixed | while the clocks disagree by over 1 s, dates during such a stall get `ERR` |
 | [A date inside an outage of the store got LAGGING just after it ended](date-refused-as-an-outage-ends.md) | fixed | a node that lags but is applying the log holds such a read for up to 3.5 s, where it refused it at once |
 | [Beside a crash, a date lacked acknowledged writes or was refused](date-refused-beside-a-crash.md) | fixed, but for [stores that list whole seconds](dates-that-are-not-exact.md) | about 20 bytes in each batch, and a list in the state |
 | [A date or an age showed a write that landed long after it](date-shows-write-that-landed-later.md) | fixed, but for [writes that land within 0.5 s](dates-that-are-not-exact.md) | a line of the calendar for each late batch |
