@@ -113,3 +113,6 @@ A unit test of `Election` now catches it, whatever the schedule.
 | The cluster of 256 nodes took 40.7 million events | It takes 13 million since the schedule moved again. Why that run was three times as long was not traced. |
 | Seed 30046205 passed its limit of CPU time under TSan | It takes 26 s of 140 since the schedule moved again. Not traced either. |
 | The `terabytes` benchmark under TSan | A node gave its loader no answer for 6 s. Not traced. |
+
+**A log that a test had shortened.** Once `verify` read `reached/`, `test_a_value_that_only_the_last_record_names_is_checked` failed whenever its leader had lived long enough to leave a note.
+The test takes away the last records to mimic an earlier death, so it now takes the note too. Its assertions are the same.

@@ -89,6 +89,8 @@ def test_a_value_that_only_the_last_record_names_is_checked(store):
     records = objects(store, "log")
     while b"logged" not in records[-1].read_bytes():
         records.pop().unlink()
+    # A leader that had died there would have noted no later record.
+    shutil.rmtree(store / "reached", ignore_errors=True)
     assert "2 large values" in varve("verify", "--store", store).stdout
     blob = objects(store, "blobs")[-1]
     blob.unlink()
