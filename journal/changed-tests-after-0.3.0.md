@@ -177,3 +177,8 @@ A model that wrote none of them read the changes after `707e34e4`, and ran nothi
 | `CheckAge` ends a late line's hold where a successor's clock resumes | As strict or stricter | That end comes from the product's own `ResumedAfter`, but can only shorten a hold. The five bounds are unchanged. |
 | `lose_the_tail`; more names and reads in the tests of guards and `RECENT` | As strict or stricter | The same steps moved into a function, and every old case remains. |
 | Two tests in `test_late_after_a_cut.py` repeat a try that they sent too late | The old tests were wrong on a busy machine, and the new are slightly **looser** | They drop only a try that missed the manual's limits: 0.25 s for the close, and the pause's length plus 1 s for the write. As many are judged, and too few on time fail the test. But a slow reply to the newer write makes a try late too. So a fault that shows only when the node is slow after its pause is retried away. |
+
+Another model read the later change to `NoteHolds`, which ends a hold at the applied timestamp and notes each late batch's gain. It judged that as strict on answers. One old slack may now apply more often:
+a slew just before a batch, which nobody saw, is subtracted too, and could excuse a hold that is too long by some milliseconds.
+
+The removal of `reached/` in `test_a_value_that_only_the_last_record_names_is_checked` has had no review.

@@ -11,9 +11,9 @@ Cost: on a store that is too slow for the lease, a leader with followers and no 
 **Cause.** A leader whose store is too slow for its lease answers no probe. [The rule that it then proves no read](stalled-leader-serves-reads-unheard.md) left that case out, since its log goes on.
 A successor dates an unconfirmed write by its landing, or by the last that it heard of the leader's clock, and no later.
 
-**Fix.** The exception is gone. Only the look that follows a record proves such a leader's reads, so they stop when the log does. The first case then gave at most 0.42 s in six rounds.
+**Fix.** The exception is gone. Only the look that follows a record proves such a leader's reads, so they stop when the log does. The first case then gave at most 0.42 s in six rounds. But the finder's rerun gave 1.35 to 1.94 s in 6 rounds of 26, at dates within 0.4 s of the stall's start. That was not traced, and may be the second case below.
 
-**What is left,** on such a store, if the leader ends before it logs the delay. Both were seen only in simulation.
+**What is left,** on such a store, if the leader ends before it logs the delay. Both were traced only in simulation.
 
 - With deputies, the leader's regular looks go on proving reads through the stall.
 - If the reply to an earlier record is held up, the look that follows it proves reads without a later record, which may have landed seconds before.

@@ -1,4 +1,5 @@
 // A read by a recent date waits until the log has the evidence for it.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "session/read_point.h"
@@ -40,6 +41,26 @@ TEST(DateSettling, IsAwaitedByANodeThatReadsTheEndOfAnOutageBeforeItHearsTheLead
   ASSERT_LT(follower.view()->dated_ts, date);
   ASSERT_GT(follower.view()->Lag(follower.view()->applied_by), kMaxLag);
   EXPECT_EQ(follower.Get("k", When::Date(date)), "v");
+}
+
+TEST(PinFromAStall, OpenBugKeepsNoDateUntilItLanded) {
+  TestCluster cluster({.nodes = 1, .settings = {.retention = 1s, .lease = 10s}});
+  TestNode& node = cluster.leader();
+  cluster.RunFor(5s);
+  cluster.Put("k", "old");
+  cluster.store().SetStalled(true);
+  auto pin = node.SubmitAsync(AddPin{AddPin::kNow, 1min});
+  auto write = node.SubmitAsync(Write(OpKind::kPut, "k", "late"));
+  cluster.RunFor(1s);
+  const Timestamp date = cluster.outside().WallTime();
+  cluster.RunFor(1500ms);
+  cluster.store().SetStalled(false);
+  ASSERT_LT(pin.get()->ts, date);
+  ASSERT_EQ(Outcome(write.get()), "OK");
+  cluster.RunFor(5s);
+  cluster.Cycle(2);
+  const std::string seen = node.Get("k", When::Date(date));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen, "old"), "TOOOLD");
 }
 
 }  // namespace
