@@ -181,4 +181,4 @@ A model that wrote none of them read the changes after `707e34e4`, and ran nothi
 Another model read the later change to `NoteHolds`, which ends a hold at the applied timestamp and notes each late batch's gain. It judged that as strict on answers. One old slack may now apply more often:
 a slew just before a batch, which nobody saw, is subtracted too, and could excuse a hold that is too long by some milliseconds.
 
-The removal of `reached/` in `test_a_value_that_only_the_last_record_names_is_checked` has had no review.
+The removal of `reached/` in `test_a_value_that_only_the_last_record_names_is_checked` has had no review. Nor has the new starting point of the lead in `test_only_the_operator_can_blame_the_backups_clock_for_a_lead`.

@@ -116,3 +116,6 @@ A unit test of `Election` now catches it, whatever the schedule.
 
 **A log that a test had shortened.** Once `verify` read `reached/`, `test_a_value_that_only_the_last_record_names_is_checked` failed whenever its leader had lived long enough to leave a note.
 The test takes away the last records to mimic an earlier death, so it now takes the note too. Its assertions are the same.
+
+**A lead that shrank while the test ran.** `test_only_the_operator_can_blame_the_backups_clock_for_a_lead` wanted a restored cluster to be 3,590 s ahead at its first write, and once saw 3,589.8.
+The clock skips an hour at the restore, and does not count the time until its first leader, so that gave a restore and a start 10 s. The test now counts from before the backup, and wants 3,598 s.

@@ -26,3 +26,14 @@ At ef8a91f3 there were only two silences, apparently of a killed node that was s
 
 The checker does not cover full, damaged or rolled back stores, power cuts, Amazon's S3, the tools, TLS, limits of memory and load, relays, the time of a failover, retention across outages, or several wrong clocks at once.
 [The audit](../docs/audit.md) covers some of those.
+
+## The reviewers' cases
+
+The scripts that first showed the known bugs ran once at ef8a91f3, beside CI, at a load of about 180. Of 156, 144 held, and eight could not set themselves up or tell. Four reported a bug:
+
+| Case | Result |
+| --- | --- |
+| A drain's replies | Seven bytes more than it expects, which is the length of the reply to its late `PING`. None was missing. |
+| A failover on a slow store | 4.9 s, where a lease and a dozen requests are 3.4 s. [That is known](bugs/failover-takes-thirty-requests.md). |
+| Reads in a stall, with deputies | They stopped after 28 s. They are now bounded at 30 s, by design. |
+| Reads on a store 0.7 s away | One warning that the store is too slow for the lease, and no change of leader. Not traced. |

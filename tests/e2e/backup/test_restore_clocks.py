@@ -116,6 +116,7 @@ def test_only_the_operator_can_blame_the_backups_clock_for_a_lead(start_cluster,
     wait_until(lambda: node.call("PUT", "stock", 10), "a write")
     clock = Clock(cluster.directory / "clock")
     clock.set_wall_error(-3600)
+    began = time.time()
     backup = [*clock.prefix, BINARY, "backup", "--node", node.address, "--to", backups]
     assert "back up again" in subprocess.run(backup, capture_output=True, text=True).stderr
 
@@ -123,9 +124,9 @@ def test_only_the_operator_can_blame_the_backups_clock_for_a_lead(start_cluster,
         store = new_store()
         said = varve("restore", "--from", backups, "--store", store, *options).stderr
         [first] = start_cluster(nodes=1, store=store).nodes
-        return said, wait_until(lambda: first.call("PUT", "stock", 11)) / 1e6 - time.time()
+        return said, wait_until(lambda: first.call("PUT", "stock", 11)) / 1e6
 
-    said, lead = restore()
+    said, written = restore()
     assert "--backup-clock-was-slow" in said
-    assert lead > 3590
-    assert restore("--backup-clock-was-slow")[1] < 5
+    assert written > began + 3598
+    assert restore("--backup-clock-was-slow")[1] < time.time() + 5
