@@ -29,7 +29,7 @@ The checker does not cover full, damaged or rolled back stores, power cuts, Amaz
 
 ## The reviewers' cases
 
-The scripts that first showed the known bugs ran once at ef8a91f3, beside CI, at a load of about 180. Of 156, 144 held, and eight could not set themselves up or tell. Four reported a bug:
+The scripts that first showed the known bugs ran once at ef8a91f3, beside CI, at a load of about 180. Of 157, 145 held, and eight could not set themselves up or tell. Four reported a bug:
 
 | Case | Result |
 | --- | --- |
