@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(varve VERSION 0.4.0 LANGUAGES CXX)
+project(varve VERSION 0.5.0 LANGUAGES CXX)
 
 option(VARVE_TESTING "Build the tests, with pause points, marked branches and planted bugs" OFF)
 option(VARVE_PEERS "Build the load generator that bench/compare uses" OFF)
@@ -69,7 +69,6 @@ varve_library(cli varve_heap varve_admin varve_server varve_bench CLI11::CLI11)
 add_executable(varve src/cli/main.cc)
 target_link_libraries(varve PRIVATE varve_cli ${allocator})
 add_subdirectory(packaging)
-add_subdirectory(tests/next_release)
 
 file(GLOB blob_server_sources CONFIGURE_DEPENDS bench/blob_server/*.cc)
 add_executable(blob_server ${blob_server_sources})

@@ -2,6 +2,6 @@
 
 namespace varve {
 
-FormatNumber NewestFormat() { return 3; }
+FormatNumber NewestFormat() { return 4; }
 
 }  // namespace varve

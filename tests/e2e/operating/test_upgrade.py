@@ -1,5 +1,4 @@
-"""Upgrades to varve-next, which reads format 4, speaks one more version of the peer protocol, and
-has one more field in manifests and in messages to the leader (tests/next_release)."""
+"""Upgrades from a real build of the previous release, which reads up to format 3."""
 
 import contextlib
 import json
@@ -9,9 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import redis
 from harness import varve, wait_until
+from previous_release import PREVIOUS, add_previous, needs_previous, restart, start_previous
 from rig.nodes import BINARY
 
-NEXT = BINARY.with_name("varve-next")
+pytestmark = needs_previous
+
 TOO_OLD = "is in format 4, and this release reads up to format 3"
 PASSING_ERRORS = ("NOLEADER", "LAGGING", "UNKNOWN", "OVERLOADED")
 
@@ -67,12 +68,6 @@ class Counters:
             self.counts[index] = count
 
 
-def restart(node, binary):
-    node.stop()
-    node.binary = binary
-    node.start()
-
-
 def formats(node):
     """What each node says the cluster's format is, and the newest that it reads."""
     report = json.loads(varve("status", "--json", "--node", node.address, check=False).stdout)
@@ -84,8 +79,13 @@ def lead_and_checkpoint(cluster, node):
     cluster.checkpoint()
 
 
-def test_upgrade_rolls_forth_and_back_under_load_and_is_then_confirmed(start_cluster):
-    cluster = start_cluster(checkpoint_interval="1s")
+@pytest.mark.parametrize("deputies", [0, 2])
+def test_upgrade_rolls_forth_and_back_under_load_and_is_then_confirmed(
+    start_cluster, new_store, deputies
+):
+    cluster = start_previous(
+        start_cluster, new_store(), checkpoint_interval="1s", deputies=deputies
+    )
     first, second, last = cluster.nodes
     with contextlib.closing(Counters(cluster)) as load:
 
@@ -94,37 +94,35 @@ def test_upgrade_rolls_forth_and_back_under_load_and_is_then_confirmed(start_clu
                 restart(node, binary)
                 load.wait_for_progress()
 
-        roll([first, second], NEXT)
+        roll([first, second], BINARY)
         # Each release leads the other, and adopts its checkpoints.
         for leader in (first, last, second):
             lead_and_checkpoint(cluster, leader)
             load.wait_for_progress()
-        for seen in ("new_messages", "old_messages", "new_manifests", "old_manifests"):
-            assert first.info()[f"varve_next_{seen}"] > 0
 
-        roll([last], NEXT)
+        roll([last], BINARY)
         cluster.checkpoint()
         wait_until(lambda: formats(first) == [(3, 4)] * 3)
-        roll(cluster.nodes, BINARY)
+        roll(cluster.nodes, PREVIOUS)
         wait_until(lambda: formats(first) == [(3, 3)] * 3)
 
-        roll(cluster.nodes, NEXT)
+        roll(cluster.nodes, BINARY)
         assert cluster.follower().call("UPGRADE", 4) == b"OK"
         load.wait_for_progress()
         wait_until(lambda: formats(first) == [(4, 4)] * 3)
 
     for node in cluster.nodes:
         node.kill()
-    varve("verify", "--store", cluster.store, executable=NEXT)
+    varve("verify", "--store", cluster.store)
     first.start()
     assert first.info()["varve_format"] == 4
     assert first.digest()[0] == len(load.counts) + sum(load.counts)
 
 
-def test_format_rises_only_to_one_that_every_node_reads(start_cluster):
-    cluster = start_cluster(nodes=2)
+def test_format_rises_only_to_one_that_every_node_reads(start_cluster, new_store):
+    cluster = start_previous(start_cluster, new_store(), nodes=2)
     new, old = cluster.nodes
-    restart(new, NEXT)
+    restart(new, BINARY)
     for leader in (new, old):
         wait_until(lambda leader=leader: leader.call("STEPDOWN", leader.name))
         with pytest.raises(redis.ResponseError, match=f"{old.name} reads up to format 3, not 4"):
@@ -132,7 +130,7 @@ def test_format_rises_only_to_one_that_every_node_reads(start_cluster):
     assert "3 (reads 4)" in varve("status", "--node", new.address, check=False).stdout
     assert new.call("UPGRADE", 3) == b"OK"
 
-    restart(old, NEXT)
+    restart(old, BINARY)
     for _ in range(2):
         assert new.call("UPGRADE", 4) == b"OK"
     refusals = {3: "cannot go back", 5: "not 5", 260: "1 to 255", 0: "1 to 255", "next": "integer"}
@@ -142,10 +140,10 @@ def test_format_rises_only_to_one_that_every_node_reads(start_cluster):
 
 
 @pytest.mark.parametrize("finds_it_in", ["log", "checkpoint"])
-def test_node_that_missed_the_upgrade_stops_and_says_why(start_cluster, finds_it_in):
-    cluster = start_cluster(checkpoint_interval="1h")
+def test_node_that_missed_the_upgrade_stops_and_says_why(start_cluster, new_store, finds_it_in):
+    cluster = start_previous(start_cluster, new_store(), checkpoint_interval="1h")
     new, stopped, paused = cluster.nodes
-    restart(new, NEXT)
+    restart(new, BINARY)
     lead_and_checkpoint(cluster, new)
     stopped.stop()
     paused.pause()
@@ -159,16 +157,21 @@ def test_node_that_missed_the_upgrade_stops_and_says_why(start_cluster, finds_it
     for node in (paused, stopped):
         assert node.wait_for_exit() == 2
         assert TOO_OLD in node.log()
-    verified = varve("verify", "--store", cluster.store, check=False)
+    verified = varve("verify", "--store", cluster.store, check=False, executable=PREVIOUS)
     assert verified.returncode == 2
     assert TOO_OLD in verified.stderr
     wait_until(lambda: new.call("SET", "after", 1))
 
 
-def test_backup_by_the_next_release_is_restored_after_going_back(start_cluster, new_store):
-    node, backups, store = start_cluster(nodes=1).nodes[0], new_store(), new_store()
-    restart(node, NEXT)
+def test_new_cluster_starts_in_the_newest_format(lone):
+    assert formats(lone) == [(4, 4)]
+
+
+def test_backup_by_this_release_is_restored_after_going_back(start_cluster, new_store):
+    node = start_previous(start_cluster, new_store(), nodes=1).nodes[0]
+    backups, store = new_store(), new_store()
+    restart(node, BINARY)
     node.call("SET", "key", "value")
-    varve("backup", "--node", node.address, "--to", backups, executable=NEXT)
-    varve("restore", "--from", backups, "--store", store)
-    assert start_cluster(nodes=1, store=store).nodes[0].call("GET", "key") == b"value"
+    varve("backup", "--node", node.address, "--to", backups)
+    varve("restore", "--from", backups, "--store", store, executable=PREVIOUS)
+    assert add_previous(start_cluster(0, store=store)).call("GET", "key") == b"value"

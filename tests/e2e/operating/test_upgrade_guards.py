@@ -1,4 +1,4 @@
-"""Until every node runs varve-next, nothing may shut this release out."""
+"""Until every node runs this release, nothing may shut the previous one out."""
 
 import time
 import uuid
@@ -6,20 +6,19 @@ import uuid
 import pytest
 import redis
 from harness import STEADY_LEASE, varve, wait_until
+from previous_release import PREVIOUS, add_previous, needs_previous, restart, start_previous
 from rig.nodes import BINARY
 from s3_proxy import failure
 
-NEXT = BINARY.with_name("varve-next")
+pytestmark = needs_previous
 
 
-def test_new_leader_refuses_an_upgrade_just_after_an_old_node_ran(start_cluster):
-    cluster = start_cluster(2, lease=STEADY_LEASE)
+def test_new_leader_refuses_an_upgrade_just_after_an_old_node_ran(start_cluster, new_store):
+    cluster = start_previous(start_cluster, new_store(), 2, lease=STEADY_LEASE)
     for node in cluster.nodes:
-        node.binary = NEXT
-        node.stop()
-        node.start()
+        restart(node, BINARY)
     leader, heir = cluster.leader(), cluster.follower()
-    old = cluster.add_node(never_lead=True)
+    old = add_previous(cluster, never_lead=True)
     wait_until(lambda: len(heir.call("NODES")) == 3, "the old node to be listed")
     old.pause()
     try:
@@ -32,9 +31,9 @@ def test_new_leader_refuses_an_upgrade_just_after_an_old_node_ran(start_cluster)
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, reason="journal/bugs/smaller-refusals.md")
-def test_leader_that_has_just_started_refuses_an_upgrade_too(start_cluster):
-    cluster = start_cluster(1)
-    leader, old = cluster.leader(), cluster.add_node(never_lead=True)
+def test_leader_that_has_just_started_refuses_an_upgrade_too(start_cluster, new_store):
+    cluster = start_previous(start_cluster, new_store(), 1)
+    leader, old = cluster.leader(), add_previous(cluster, never_lead=True)
 
     def upgrade():
         try:
@@ -44,30 +43,28 @@ def test_leader_that_has_just_started_refuses_an_upgrade_too(start_cluster):
 
     old.pause()
     try:
-        leader.binary = NEXT
-        leader.stop()
-        leader.start()
+        restart(leader, BINARY)
         if wait_until(upgrade, "a verdict") == b"OK":
             pytest.fail("the paused node can no longer read the store")
     finally:
         old.kill()
 
 
-def test_backup_follows_a_first_one_that_the_next_release_left_unfinished(
+def test_previous_release_follows_a_first_backup_that_this_one_left_unfinished(
     minio, proxy, start_cluster, tmp_path
 ):
-    varve("init", "--store", tmp_path / "store")
-    node = start_cluster(1, store=tmp_path / "store").leader()
+    node = start_previous(start_cluster, tmp_path / "store", 1).leader()
     node.call("SET", "k", "v")
     backup = ("backup", "--node", node.address, "--to", f"{minio}/{uuid.uuid4().hex}")
     proxy.answer("PUT", "/tables/", *failure(403, "AccessDenied"))
-    assert varve(*backup, executable=NEXT, check=False).returncode != 0
-    varve(*backup, env=proxy.direct)
+    assert varve(*backup, check=False).returncode != 0
+    varve(*backup, env=proxy.direct, executable=PREVIOUS)
 
 
-def test_this_release_serves_what_the_next_one_restored(start_cluster, new_store):
-    node, backups, restored = start_cluster(1).leader(), new_store(), new_store()
+def test_previous_release_serves_what_this_one_restored(start_cluster, new_store):
+    node = start_previous(start_cluster, new_store(), 1).leader()
+    backups, restored = new_store(), new_store()
     node.call("SET", "k", "v")
-    varve("backup", "--node", node.address, "--to", backups)
-    varve("restore", "--from", backups, "--store", restored, executable=NEXT)
-    assert start_cluster(1, store=restored).leader().call("GET", "k") == b"v"
+    varve("backup", "--node", node.address, "--to", backups, executable=PREVIOUS)
+    varve("restore", "--from", backups, "--store", restored)
+    assert add_previous(start_cluster(0, store=restored)).call("GET", "k") == b"v"

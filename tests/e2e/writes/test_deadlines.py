@@ -125,7 +125,7 @@ def test_a_write_that_the_python_client_gave_up_never_lands(node, key, monkeypat
         "CONFIG SET slowlog-log-slower-than 5",
         "STEPDOWN",
         "STEPDOWN {leader}",
-        "UPGRADE 3",
+        "UPGRADE 4",
     ],
 )
 def test_other_changes_take_a_deadline_too(start_cluster, connect, command):
