@@ -37,6 +37,7 @@ varve_tests(troubles varve_sim_run)
 varve_tests(server varve_server)
 varve_tests(client varve_client)
 varve_tests(bench varve_bench)
+varve_tests(admin varve_admin)
 varve_tests(cli varve_cli)
 
 add_executable(store_bench store/bench/store_bench.cc)

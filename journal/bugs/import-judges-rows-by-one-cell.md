@@ -1,6 +1,6 @@
 # `import` overwrote or dropped rows, and exited with 0
 
-State: fixed for these files. [A line that is written just like the data](import-stores-words-as-keys.md) still passes.
+State: gone with [the guesses](../csv-guesses.md). A row that fits the header is data.
 
 Cost: some sound files now need `keep`, such as one whose first column can hold `Total`. In a pipe, a row after a blank line waits for the next line.
 

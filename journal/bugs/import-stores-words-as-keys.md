@@ -1,6 +1,6 @@
 # `import` stores another header, or free text, among keys that are words
 
-State: fixed where the line is set apart, or differs from the keys. Elsewhere no reader can tell.
+State: not a bug. Such a line is valid CSV, and is stored as a row. The rules and tests below [were removed](../csv-guesses.md).
 
 Cost: a real row that looks so takes `--headers keep`
 

@@ -1,6 +1,6 @@
 # `import` took a second table with other names for rows of the first
 
-State: fixed where a gap or a Markdown rule sets it apart. [The rest](import-stores-words-as-keys.md) has no sign.
+State: not a bug. Such a line is valid CSV, and is stored as a row. The rules and tests below [were removed](../csv-guesses.md).
 
 Cost: a real row that looks so takes `--headers keep`
 

@@ -1,6 +1,6 @@
 # `import` dropped rows and quotes from printed tables
 
-State: fixed
+State: gone. Printed tables are [now refused](../csv-guesses.md).
 
 Cost: cells in such a table are no longer unquoted
 

@@ -1,6 +1,6 @@
 # `import` misread some printed tables
 
-State: fixed
+State: gone. Printed tables are [now refused](../csv-guesses.md).
 
 Cost: none
 

@@ -117,14 +117,6 @@ Status ImportAndReport(const Options& options) {
   return kOk;
 }
 
-void AddChoice(CLI::App& command, const std::string& name, transfer::Choice& choice,
-               const std::string& help) {
-  const auto set = [&choice](const std::string& word) {
-    choice = word == "skip" ? transfer::Choice::kSkip : transfer::Choice::kKeep;
-  };
-  command.add_option_function<std::string>(name, set, help)->check(CLI::IsMember({"skip", "keep"}));
-}
-
 }  // namespace
 
 Action DefineImport(CLI::App& command) {
@@ -138,10 +130,13 @@ Action DefineImport(CLI::App& command) {
       .add_option("--header-line", options->csv.header_line,
                   "The line of the CSV header; by default, the first that names the key column")
       ->type_name("N");
-  AddChoice(command, "--headers", options->csv.headers, "For a CSV row that may be another header");
-  AddChoice(command, "--totals", options->csv.totals, "For a CSV row whose key is Total or Sum");
-  AddChoice(command, "--decoration", options->csv.decoration,
-            "For a CSV row such as ---- or (3 rows)");
+  const auto set_totals = [options](const std::string& word) {
+    options->csv.totals = word == "skip" ? transfer::Totals::kSkip : transfer::Totals::kKeep;
+  };
+  command
+      .add_option_function<std::string>("--totals", set_totals,
+                                        "For a last row of CSV that is labelled Total")
+      ->check(CLI::IsMember({"skip", "keep"}));
   command.add_option("--prefix", options->prefix, "Put this before every key")->type_name("TEXT");
   command.add_flag("--partial", options->partial,
                    "Accept an export that lacks its last row, or empty input");

@@ -16,7 +16,7 @@
 namespace varve::fuzz {
 namespace {
 
-using transfer::Choice;
+using transfer::Totals;
 using Rows = std::map<std::string, std::string>;
 
 // What importing the file would store. Nothing if it would fail.
@@ -49,14 +49,13 @@ void CheckTableOf(const Inputs& cells) {
   std::string file = "id,note\n";
   std::map<std::string, nlohmann::json> meant;
   for (size_t i = 0; i + 1 < cells.size(); i += 2) {
-    if (cells[i].empty() || (cells[i] == "id" && cells[i + 1] == "note")) continue;
+    const transfer::CsvHeader header{.names = {"id", "note"}};
+    if (cells[i].empty() || header.IsRepeatedBy({&cells[i], 2})) continue;
     file += quote(cells[i]) + "," + quote(cells[i + 1]) + "\n";
     meant[cells[i]] = {{"note", cells[i + 1]}};
   }
-  const std::optional<Rows> kept = ImportCsv(file, {.key_column = "id",
-                                                    .headers = Choice::kKeep,
-                                                    .totals = Choice::kKeep,
-                                                    .decoration = Choice::kKeep});
+  const std::optional<Rows> kept =
+      ImportCsv(file, {.key_column = "id", .header_line = 1, .totals = Totals::kKeep});
   INVARIANT(kept && kept->size() == meant.size(), "every row can be imported");
   for (const auto& [key, value] : *kept) {
     INVARIANT(nlohmann::json::parse(value) == meant[key], "text stays text");
@@ -71,11 +70,8 @@ bool RunCsv(const std::string& input) {
       input.find_first_of(std::string_view("\0\r", 2)) == std::string::npos) {
     CheckTableOf(Split(input));
   }
-  std::ignore = ImportCsv(input, {.key_column = "id",
-                                  .header_line = input.size() % 3,
-                                  .headers = Choice::kSkip,
-                                  .totals = Choice::kSkip,
-                                  .decoration = Choice::kSkip});
+  std::ignore = ImportCsv(
+      input, {.key_column = "id", .header_line = input.size() % 3, .totals = Totals::kSkip});
   const std::optional<Rows> rows = ImportCsv(input, {.key_column = "id"});
   if (!rows) return false;
   for (const auto& [key, value] : *rows) {
@@ -85,9 +81,9 @@ bool RunCsv(const std::string& input) {
 }
 
 Inputs CsvSeeds() {
-  return {"id,status,note\n7,loaded,\"a, \"\"b\"\"\"\n8,ID,\"Zoë\nrings\"\nid,status,note\n,,\n",
-          "\xEF\xBB\xBFsep=;\r\nWeek 1;;\r\n\r\nname;ID;\r\nx;1;\r\n", "```csv\nid\nIN\nIE\n```\n",
-          "Id\n| id | a\tb |\n| 1 | ── |\n",
+  return {"id,status,note\n7,loaded,\"a, \"\"b\"\"\"\n8,ID,\"Zoë\nrings\"\nTotal,,\n9,,\n,,\n",
+          "\xEF\xBB\xBFsep=;\r\nWeek 1;;\r\n\r\nname;ID;\r\nx;1;\r\n", "Codes\n\nid\nIN\nID\n",
+          "Ids\n| id | a\tb |\n| 1 | ── |\n",
           "id,x\n\"" + Join({"", "a", "ID", "Note", "Total", "3 rows", "---", "=", "id", "# b"}) +
               "\",1"};
 }

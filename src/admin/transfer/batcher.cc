@@ -86,8 +86,8 @@ Batch Batcher::Next() {
 void Batcher::ReadLine() {
   const Result<std::optional<std::string_view>> text = lines_.Next(parser_.within_row());
   if (!text.ok()) {
-    parser_.Abort(held_);
-    end_ = text.error();
+    const Status released = parser_.Release(held_);
+    end_ = released.ok() ? text.error() : released.error();
   } else if (const std::optional<std::string_view>& line = *text; !line) {
     end_ = parser_.Finish(held_);
   } else if (Status parsed = parser_.Parse(*line, lines_.line(), held_); !parsed.ok()) {

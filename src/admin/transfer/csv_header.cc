@@ -6,24 +6,31 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
-#include "admin/transfer/csv_lookalikes.h"
 #include "admin/transfer/line_reader.h"
+#include "admin/transfer/text.h"
 
 namespace varve::transfer {
 namespace {
 
-constexpr std::string_view kDelimiters = ",;\t|";
 constexpr uint64_t kSearchedLines = 100;
 constexpr size_t kShownColumns = 20;
 
-Error RowAbove(const CsvHeader& header) {
-  return BadLine(header.line,
-                 "this is the first line with {}, but it may be data, since the line above has the "
-                 "same columns. If it is the header, give --header-line {}",
-                 Quoted(header.key_name()), header.line);
+// Ignores case, and blanks at either end.
+bool SameName(const std::string& one, const std::string& other) {
+  const auto trimmed = [](const std::string& name) {
+    const auto text = absl::StripAsciiWhitespace(name);
+    return std::string_view(text.data(), text.size());
+  };
+  return EqualsInAnyCase(trimmed(one), trimmed(other));
 }
 
 }  // namespace
+
+bool CsvHeader::IsRepeatedBy(Cells cells) const {
+  return std::ranges::any_of(cells, std::bind_front(SameName, std::cref(key_name()))) &&
+         std::ssize(names) - std::ranges::count(names, "") > 1 &&
+         std::ranges::is_permutation(WithoutEmptyEnd(cells), names, SameName);
+}
 
 bool HeaderFinder::Shape::Fits(size_t columns) const {
   return width <= columns && columns <= cells && filled >= std::min<size_t>(columns, 2);
@@ -35,55 +42,21 @@ HeaderFinder::HeaderFinder(std::string key_column, uint64_t given_line)
 }
 
 Result<std::optional<CsvHeader>> HeaderFinder::Feed(std::string_view text, uint64_t line) {
-  fenced_ |= !lone_ && text.starts_with(kCodeFence);
   if (line < given_line_) return std::nullopt;
   if (json_line_ == 0 && text.starts_with("{\"")) json_line_ = line;
-  if (lone_) held_.push_back({std::string(text), line});
-
-  if (const Reading* reading = Split(text, line)) {
-    ASSIGN_OR_RETURN(CsvHeader header, MakeHeader(reading->splitter));
-    header.unpadded =
-        text.find('|') != std::string_view::npos && text.find(" |") == std::string_view::npos;
-    if (given_line_ != 0) return header;
-    const bool row_above = reading->above.Fits(header.names.size());
-    if (header.names.size() > 1) {
-      const auto may_be_key = [&](const Line& held) {
-        return held.number < header.line &&
-               held.text.find_first_not_of(" ,;\t|") != std::string::npos;
-      };
-      if (lone_ && std::ranges::any_of(TakeHeldLines(), may_be_key)) {
-        return BadLine(header.line,
-                       "this may be the header, or line {} may be, with keys below it. Choose with "
-                       "--header-line",
-                       lone_->line);
-      }
-      if (row_above) return RowAbove(header);
-      return header;
-    }
-    if (!lone_) {
-      lone_ = std::move(header);
-      row_above_lone_ = row_above;
-    }
+  const Reading* reading = Split(text, line);
+  if (reading == nullptr) {
+    if (line - given_line_ < kSearchedLines) return std::nullopt;
+    return NoHeader();
   }
-  if (line - given_line_ < kSearchedLines) return std::nullopt;
-  ASSIGN_OR_RETURN(CsvHeader header, Finish());
+  ASSIGN_OR_RETURN(CsvHeader header, MakeHeader(reading->splitter));
+  if (given_line_ == 0 && reading->above.Fits(header.names.size())) {
+    return BadLine(header.line,
+                   "this is the first line with {}, but it may be data, since the line above has "
+                   "the same columns. If it is the header, give --header-line {}",
+                   Quoted(header.key_name()), header.line);
+  }
   return header;
-}
-
-Result<CsvHeader> HeaderFinder::Finish() const {
-  if (!lone_) return NoHeader();
-  if (row_above_lone_) return RowAbove(*lone_);
-  if (wider_line_ != 0) {
-    return BadLine(wider_line_,
-                   "this row has several columns, but only line {} names {}, and it has one. If "
-                   "this is one key, put it in quotes",
-                   lone_->line, Quoted(key_column_));
-  }
-  return *lone_;
-}
-
-bool HeaderFinder::within_row() const {
-  return lone_ && readings_[kDelimiters.find(lone_->delimiter)].splitter.open();
 }
 
 const HeaderFinder::Reading* HeaderFinder::Split(std::string_view text, uint64_t line) {
@@ -96,10 +69,8 @@ const HeaderFinder::Reading* HeaderFinder::Split(std::string_view text, uint64_t
 
     // A title need not be CSV. One that cannot be split has no cells.
     const Cells cells = WithoutEmptyEnd(splitter.cells());
-    const size_t filled =
-        LooksLikeDecoration(cells) ? 0 : cells.size() - std::ranges::count(cells, "");
+    const size_t filled = cells.size() - std::ranges::count(cells, "");
     reading.above = std::exchange(reading.last, {splitter.cells().size(), cells.size(), filled});
-    if (lone_ && wider_line_ == 0 && cells.size() > 1) wider_line_ = splitter.first_line();
     if (std::ranges::any_of(cells, std::bind_front(SameName, key_column_))) {
       if (best == nullptr || reading.last.cells > best->last.cells) best = &reading;
     } else if (cells.size() > widest_.size()) {

@@ -28,8 +28,8 @@ class RowParser {
   virtual bool within_row() const { return false; }
   // Appends any that it has held back. Fails if the file may not end here.
   virtual Status Finish(FileRows& rows) = 0;
-  // In place of Finish, if the next line cannot be read. It adds any row that was held back.
-  virtual void Abort(FileRows& /*rows*/) {}
+  // Appends any row that it holds back in case that is the last, since more of the file follows.
+  virtual Status Release(FileRows& /*rows*/) { return kOk; }
 };
 
 }  // namespace varve::transfer

@@ -1,0 +1,32 @@
+# What `import` guesses about a CSV file
+
+**The problem.** Six rounds of fixes had each added signs by which a row might be a second header, a total, a comment or part of a printed table.
+They took a table of 19 rows in the manual, and three options. Each sign also fitted some real row, and one [dropped a real place](bugs/import-drops-the-code-sum.md).
+Two tests were expected to fail for good, since their files were valid CSV.
+
+**The decision.** `import` works out four things: the delimiter, empty rows, a title above the header, and a last row of totals. Any other record is a row, or an error with its line.
+The source is 690 lines shorter, and `--headers` and `--decoration` are gone.
+
+| Option | Verdict |
+| --- | --- |
+| Take `SUM` for data if it is written like the keys around it | One more sign. `Total` among names, and `id` among languages, would be next. |
+| The header is line 1, a `--delimiter` option, and no guess at all | The least code. But a spreadsheet's title and semicolons would each need an option, and its row of totals would be stored in silence. |
+| Guess only at the top and the bottom of the file | Chosen. A wrong guess there is on a line that the user can see at once, and cannot come a million rows into a load. |
+
+**Checks that stayed.** None of them skips a line. Each stops a file that would otherwise be stored wrongly with exit code 0.
+
+| An error | Otherwise |
+| --- | --- |
+| A row with all the header's names | Joined files store their header, and swap the values of reordered columns. 0.4.0 skipped an exact copy. |
+| Dashes below the header | A Markdown table stores the key `---` |
+| A header below a line of its own shape | A file with no header loses every row above `ID,Indonesia` |
+| The key column's exact name in the first row, or a delimiter below a header of one column | A title such as `Sorted by,id` is the header. These replace holding back 100 lines to look for a wider one. |
+| A quote between tabs that joins whole rows | Two ditto marks swallow the rows between them |
+
+**What it costs.** A subtotal, a comment or a footnote that has all of a row's cells is stored, and so is a second header with other names. A row of totals above a footnote is not the last, so it is stored too.
+Printed tables must be saved as CSV.
+
+**`Sum`.** Leaving it out of the labels would store such a total in silence, and taking it in any case would still drop `SUM` from the end of a list under `--totals skip`. So only that one spelling counts.
+
+**Checked** on three samples saved in 170 ways. Each gave the clean result, the cells and columns as typed, or a message with its line.
+The parser's cases moved from end-to-end tests to `tests/admin`, where they need no cluster and take under 0.1 s.
