@@ -53,7 +53,7 @@ At 1a0c5b05, these refusals had no excuse. Each seems to be a bug that is known 
 
 | Seeds | Failure |
 | --- | --- |
-| 15018304 with `--deputies`, 15026793 | With deputies, [a node that had lost the store refused an age](smaller-refusals.md). |
+| 15018304 with `--deputies`, 15026793 | With deputies, [a node that had lost the store refused an age](lost-store-refuses-ages.md). |
 | 15027039 with `--deputies` | A node that had started amid a long failover [took it for a freeze](stalled-log-taken-for-freeze.md). |
 
 In 15018304 and 15026793 the store was out of reach for the whole wait. No cure was tried for 14002882 or 12018362, which would pass only with a new excuse in the checker, nor for 13013317.
@@ -64,7 +64,7 @@ At 707e34e4, these failed in a sweep from 16000000. None lost a write.
 | --- | --- |
 | 16009456 and 16018632, with `--failing-minio` | An age did not count from after its connection's past. The answer was right, but [the checker had missed a late write](../changed-tests-after-0.3.0.md#made-as-strict-again). Both now pass on the same schedule. |
 | 16002901, 16006017, 16022892 | `OVERLOADED` for a write with a deadline, just after an election, though the clock had lost too little time. In the first, a lone node with a wrong clock had led before and died at once. By a reading of `LostTime::Inherit`, the undated step then counts as lost time, since that clock could have made it. To count less could let a write commit late, so nothing was tried. The other two also have clocks in dispute. Open. |
-| 16013215, and 16017634 with `--deputies` | With deputies, [a node that had lost the store refused an age](smaller-refusals.md). Open. |
+| 16013215, and 16017634 with `--deputies` | With deputies, [a node that had lost the store refused an age](lost-store-refuses-ages.md). Fixed. |
 | 16021144 | `UNKNOWN` at a node that had been cut off from the store and the leader. It took 1.1 s to find the next leader's start, and then had to jump to a checkpoint. Why it took so long was not traced. Open. |
 
 At 25b865fd, 18 of 80,000 seeds from 17000000 failed. None lost a write.
@@ -74,6 +74,6 @@ At 25b865fd, 18 of 80,000 seeds from 17000000 failed. None lost a write.
 | 17064750 | **A date lacked writes** after a stall and a failover, with half of the clocks fast. [Fixed.](date-lacks-a-late-write.md) |
 | 17052304 | An age left out a write that a client had seen, by the check. The answer was right: the write was sent after the read. The clock was slewed by 1.4 ms while its batch was open. The checker had no sighting of that, and took it for time under way. It now notes the gain at each batch that may be late, and the seed passes on the same schedule. |
 | 17041336 | The same report, and a right answer too. The old leader's clock was 80 ms ahead of its successor's. The checker took a hold that ran to the end of the old clock to cover the successor's first commits, which no read could have left out by it. A hold now ends at the newest timestamp that its node could read, and the seed passes on the same schedule. |
-| 17024900, 17062248, 17062274, 17063977, 17071520, and 17017766, 17038282 and 17078425 with `--deputies` | With deputies, [a node that had lost the store refused an age](smaller-refusals.md), with `UNAVAILABLE`. The blame is right, and not stale: each of its hundreds of requests for the date failed during the wait, the last within 11 ms of the reply. The checker allows that error only for a failed request for data. Open. |
+| 17024900, 17062248, 17062274, 17063977, 17071520, and 17017766, 17038282 and 17078425 with `--deputies` | With deputies, [a node that had lost the store refused an age](lost-store-refuses-ages.md), with `UNAVAILABLE`. The blame is right, and not stale: each of its hundreds of requests for the date failed during the wait, the last within 11 ms of the reply. The checker allows that error only for a failed request for data. Fixed. |
 | 17046457, and 17058107 with `--deputies` | `OVERLOADED` for a write with a deadline, though the clock had lost too little time. Not traced. |
 | 17001740; 17019341, 17028953 and 17049966 with `--failing-minio`; 17078416 with `--deputies` | An error with no excuse: in turn `LAGGING` for an age, `UNAVAILABLE` for a missing table, `UNKNOWN`, `UNAVAILABLE` for a timeout, and `UNKNOWN`. Not traced. |

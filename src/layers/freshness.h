@@ -4,7 +4,6 @@
 #include <array>
 #include <optional>
 
-#include "base/result.h"
 #include "base/types.h"
 #include "layers/cluster_state.h"
 #include "layers/manifest.h"
@@ -40,7 +39,6 @@ struct Freshness {
   struct OwnDate {
     Instant asked_at;
     Timestamp date;
-    std::optional<Error> failure;  // Of the last request, if that was a later one.
   };
   std::optional<OwnDate> own_date;  // Set once the cluster is seen to have deputies.
 

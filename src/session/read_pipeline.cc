@@ -30,12 +30,6 @@ Error Lagging(Duration waited, const View& view) {
                    view.applied_ts());
 }
 
-// Why a read waits in vain on a node that keeps up with the log, if it needs the store's date.
-std::optional<Error> OwnStoreFailure(const ReadRequest& request, const View& view, Instant now) {
-  const bool keeps_up = Elapsed(view.applied_by, now) < kRequestTimeout / 2;
-  return keeps_up && LacksOwnDate(request, view) ? view.freshness.own_date->failure : std::nullopt;
-}
-
 Error NotTried() {
   REACHED("read.no_patience_to_fetch");
   return {ErrorCode::kUnavailable,
@@ -496,8 +490,7 @@ void ReadPipeline::CheckTime(Instant now) {
     if (!running && !IsStranded(read, *view)) error = Lagging(Elapsed(turn.began, now), *view);
   } else if (!turn.opened ||
              (behind > kRequestTimeout / 2 && now >= turn.began + kRequestTimeout)) {
-    const ViewPtr view = gateway_.TakeView();
-    error = OwnStoreFailure(read.request_, *view, now).value_or(Lagging(behind, *view));
+    error = Lagging(behind, *gateway_.TakeView());
   }
   if (!running) {
     ++next_;

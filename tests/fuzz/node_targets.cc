@@ -354,7 +354,7 @@ bool RunToDeputy(const std::string& input) {
 Inputs ToDeputySeeds() {
   const Panel panel{{1, 1}, {{1, "a", "a"}, {2, "b", "b"}}};
   return {Join({Text(ToDeputy(Enlist{})), Text(ToDeputy(AskToVouch{panel.id}))}),
-          Text(ToDeputy(DismissPanel{panel}))};
+          Text(ToDeputy(DismissPanel{panel})), Text(ToDeputy(AskForDate{}))};
 }
 
 bool RunLog(const std::string& input) {

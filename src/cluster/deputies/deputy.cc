@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/hooks.h"
+#include "cluster/deputies/ages.h"
 
 namespace varve {
 namespace {
@@ -33,7 +34,7 @@ class Deputy {
   struct Caller {
     std::unique_ptr<Link> link;
     Instant heard_at;
-    bool waiting = false;  // For an answer that needs the disk.
+    bool waiting = false;  // For an answer that needs the disk or the store.
     TaskScope tasks;
   };
 
@@ -41,7 +42,8 @@ class Deputy {
   // False if no sound node would have sent it.
   bool Take(Caller& caller, const Bytes& message);
   Task<> AnswerSlowly(Caller& caller, ToDeputy request);
-  void Answer(Caller& caller, bool yes, bool probably = false) const;
+  Task<bool> TakeOffice();
+  void Answer(Caller& caller, DeputyAnswer answer) const;
 
   NodeShared& node_;
   const Instant began_ = Now();
@@ -75,7 +77,8 @@ bool Deputy::Take(Caller& caller, const Bytes& message) {
   if (!request.ok() || caller.waiting) return false;
   caller.heard_at = Now();
   if (const auto* ask = std::get_if<AskToVouch>(&*request)) {
-    Answer(caller, node_.oath.Vouches(ask->panel) || PLANTED_BUG("dismissed_deputy_vouches"));
+    Answer(caller,
+           {.yes = node_.oath.Vouches(ask->panel) || PLANTED_BUG("dismissed_deputy_vouches")});
   } else {
     caller.waiting = true;
     caller.tasks.Spawn(AnswerSlowly(caller, *std::move(request)));
@@ -84,30 +87,35 @@ bool Deputy::Take(Caller& caller, const Bytes& message) {
 }
 
 Task<> Deputy::AnswerSlowly(Caller& caller, ToDeputy request) {
-  bool yes = false;
-  Ended ended = Ended::kUnknown;
+  DeputyAnswer answer;
   if (const auto* dismiss = std::get_if<DismissPanel>(&request)) {
+    Ended ended = Ended::kUnknown;
     if (IsSound(dismiss->panel)) ended = co_await DismissHere(node_, dismiss->panel);
-    yes = ended == Ended::kCertainly;
+    answer = {.yes = ended == Ended::kCertainly, .probably = ended == Ended::kProbably};
+  } else if (std::holds_alternative<AskForDate>(request)) {
+    answer.store_date = co_await ReadStoreDate(*node_.environment.storage.store);
   } else {
-    const Status entered = co_await EnterLedger(node_);
-    yes = entered.ok();
-    if (yes && in_ledger_.empty()) in_ledger_.Spawn(StayInLedger(node_));
-    if (!yes && Now() >= warned_at_ + kWarningInterval) {
-      warned_at_ = Now();
-      spdlog::warn("this node cannot be a deputy: {}", entered.error().message);
-    }
+    answer.yes = co_await TakeOffice();
   }
   caller.waiting = false;
-  Answer(caller, yes, ended == Ended::kProbably);
+  Answer(caller, answer);
 }
 
-void Deputy::Answer(Caller& caller, bool yes, bool probably) const {
+Task<bool> Deputy::TakeOffice() {
+  const Status entered = co_await EnterLedger(node_);
+  if (entered.ok() && in_ledger_.empty()) in_ledger_.Spawn(StayInLedger(node_));
+  if (!entered.ok() && Now() >= warned_at_ + kWarningInterval) {
+    warned_at_ = Now();
+    spdlog::warn("this node cannot be a deputy: {}", entered.error().message);
+  }
+  co_return entered.ok();
+}
+
+void Deputy::Answer(Caller& caller, DeputyAnswer answer) const {
   node_.freezes.CheckHostClock();
-  caller.link->Send(Encode(DeputyAnswer{.yes = yes,
-                                        .process = node_.oath.process(),
-                                        .age = Elapsed(began_, Now()) + node_.freezes.lost(),
-                                        .probably = probably}));
+  answer.process = node_.oath.process();
+  answer.age = Elapsed(began_, Now()) + node_.freezes.lost();
+  caller.link->Send(Encode(answer));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // What is said on a link to PeerService::kDeputy. Each request gets one answer, in order.
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "base/optional_fields.h"
@@ -24,7 +25,12 @@ struct DismissPanel {
   OptionalFields optional_fields;
 };
 
-using ToDeputy = std::variant<Enlist, AskToVouch, DismissPanel>;
+// From a follower that cannot read the store's date itself.
+struct AskForDate {
+  OptionalFields optional_fields;
+};
+
+using ToDeputy = std::variant<Enlist, AskToVouch, DismissPanel, AskForDate>;
 
 struct DeputyAnswer {
   bool yes = false;
@@ -34,6 +40,8 @@ struct DeputyAnswer {
   Duration age{};
   // In place of a yes to DismissPanel: it has a member's disk, or an image of that (D4).
   bool probably = false;
+  // For AskForDate: the date of a request that began after the question came, unless that failed.
+  std::optional<Timestamp> store_date;
 };
 
 }  // namespace varve

@@ -142,10 +142,6 @@ void Replica::SetOwnDate(Freshness::OwnDate date) {
   Publish();
 }
 
-void Replica::FailOwnDate(Error error) {
-  if (view_.freshness.own_date) view_.freshness.own_date->failure = std::move(error);
-}
-
 void Replica::ServeUntil(Instant until) {
   if (view_.leading) view_.freshness.serving_until = std::max(view_.freshness.serving_until, until);
 }

@@ -65,8 +65,6 @@ class Replica {
   void Prove(const Proof& proof);
 
   void SetOwnDate(Freshness::OwnDate date);
-  // Readers learn of it with the next change.
-  void FailOwnDate(Error error);
 
   // These changes appear with the next record, or on Publish.
   void SetPromise(Freshness::Promise promise) { view_.freshness.promise = promise; }

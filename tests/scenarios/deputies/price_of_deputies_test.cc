@@ -22,14 +22,5 @@ TEST_F(WithDeputies, OpenBugNobodySucceedsAPanelThatIsGone) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(AnOtherLeads()), "AnOtherLeads");
 }
 
-TEST_F(WithDeputies, OpenBugAFollowerThatHasLostTheStoreRefusesAges) {
-  cluster_.store().conditions().dates = StoreDates::kWholeSeconds;
-  cluster_.RunFor(20s);
-  EXPECT_EQ(other().Get("k", When::Ago(2s)), "old");
-  other().CutOffFromStore();
-  EXPECT_EQ(other().Get("k"), "old");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(other().Get("k", When::Ago(2s)), "old"), "UNAVAILABLE");
-}
-
 }  // namespace
 }  // namespace varve::sim

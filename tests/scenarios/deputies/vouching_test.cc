@@ -97,18 +97,29 @@ TEST_F(Vouching, TheSettingTurnsThemOffAndOn) {
   EXPECT_LT(TimeToRead(other()), kStoreTime / 4);
 }
 
-// Only the store's clock has run on, and the deputies know nothing of it.
-TEST_F(Vouching, AnAgeBlamesTheStoreOnAFollowerThatHasLostOnlyThat) {
-  cluster_.RunFor(2s);
-  cluster_.store().SetCutOff(other().name(), true);
-  EXPECT_EQ(other().Get("k", When::Ago(1s)), "UNAVAILABLE");
-  EXPECT_EQ(other().Get("k"), "old");
-  cluster_.store().SetCutOff(other().name(), false);
-  EXPECT_EQ(other().Get("k", When::Ago(1s)), "old");
+TEST_F(Vouching, AFollowerThatHasLostTheStoreHasItsLeaderDateAges) {
+  cluster_.store().conditions().dates = StoreDates::kWholeSeconds;
+  cluster_.RunFor(20s);
+  other().CutOffFromStore();
+  EXPECT_EQ(other().Get("k", When::Ago(2s)), "old");
+  const SimStore::Trap held(cluster_.store(), {StoreOp::kGet, "", other(1).name()}, Fate::kHold);
+  EXPECT_EQ(other(1).Get("k", When::Ago(2s)), "old");
   cluster_.store().SetStalled(true);
-  EXPECT_EQ(other().Get("k", When::Ago(1s)), "LAGGING");
+  EXPECT_EQ(other().Get("k", When::Ago(2s)), "LAGGING");
 }
 
+TEST_F(Vouching, AnAgeThatTheLeaderDatesAllowsForAFreezeOfEveryNode) {
+  cluster_.RunFor(20s);
+  cluster_.Put("k", "new");
+  other().CutOffFromStore();
+  cluster_.RunFor(2s);
+  std::ranges::for_each(cluster_.nodes(), &TestNode::FreezeWithClock);
+  cluster_.RunFor(1min);
+  std::ranges::for_each(cluster_.nodes(), &TestNode::Thaw);
+  EXPECT_NE(other().Get("k", When::Ago(10s)), "old");
+}
+
+// Only the store's clock has run on, and the deputies know nothing of it.
 TEST_F(Vouching, AgesAndDatesAllowForAFreezeOfEveryNode) {
   cluster_.RunFor(20s);
   cluster_.Put("k", "new");
