@@ -21,9 +21,10 @@ class Checkpoint {
   Checkpoint(Storage storage, Manifest manifest);
 
   // Loads into the cache, for a bounded time, what readers of `previous` are about to need from
-  // this checkpoint's new tables. Failures are left for readers to meet. If there is much to load,
-  // it begins at a random time within `leisure`, so that nodes do not all slow down at once.
-  Task<> Warm(const Checkpoint& previous, Duration leisure = {}) const;
+  // this checkpoint's new tables. If there is much to load, it begins at a random time within
+  // `leisure`, so that nodes do not all slow down at once. False if it ran out of time, or the
+  // store failed. It may then be called again.
+  Task<bool> Warm(const Checkpoint& previous, Duration leisure = {}) const;
   // The part of Warm that needs no store.
   void InheritHashIndexes(const Checkpoint& previous) const;
   // Loads the hash indexes that it lacks, newest first, as far as half the memory cache holds them.

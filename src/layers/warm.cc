@@ -180,7 +180,7 @@ Task<> Checkpoint::LoadIndexes() const {
   indexed_ = !succeeded_;
 }
 
-Task<> Checkpoint::Warm(const Checkpoint& previous, Duration leisure) const {
+Task<bool> Checkpoint::Warm(const Checkpoint& previous, Duration leisure) const {
   const std::vector<const TableInfo*> tables = NewTables(manifest_.tree, previous.manifest_.tree);
   uint64_t bytes = 0;
   for (const TableInfo* table : tables) bytes += table->size;
@@ -188,19 +188,24 @@ Task<> Checkpoint::Warm(const Checkpoint& previous, Duration leisure) const {
       std::min({leisure, kLongestSpread, kSpreadForAMiB * static_cast<int64_t>(bytes / kMiB)});
   const Instant begin = Now() + (spread > 0s ? Jitter(spread) : 0s);
   // The disk comes first. A read of an index block that is not there yet would hurry the copies.
-  std::ignore = co_await Within(Now() + kTimeForDisk, WarmDisk(*storage_.cache, Whole(tables)));
+  const Status on_disk =
+      co_await Within(Now() + kTimeForDisk, WarmDisk(*storage_.cache, Whole(tables)));
   if (Now() < begin) co_await SleepUntil(begin);
   InheritHashIndexes(previous);
   const Instant deadline = Now() + kTimeForMemory;
   const absl::flat_hash_set<const TableInfo*> is_new(tables.begin(), tables.end());
   std::vector<const OpenTable*> to_index = TablesToIndex();
   std::erase_if(to_index, [&](const OpenTable* table) { return !is_new.contains(&table->info()); });
-  std::ignore = co_await Within(deadline, IndexAll(storage_, std::move(to_index), succeeded_));
+  const Status indexed =
+      co_await Within(deadline, IndexAll(storage_, std::move(to_index), succeeded_));
   // The budget follows what the cache holds, so warming cannot evict most of it, and an idle node
   // does little.
   Warmer warmer(*storage_.cache, tables,
                 std::max<uint64_t>(storage_.cache->memory_bytes() / 4, kLeastBudgetBytes));
-  if (Now() < deadline) std::ignore = co_await Within(deadline, warmer.WarmIndexes());
+  Status in_memory = indexed;
+  if (Now() < deadline) in_memory = co_await Within(deadline, warmer.WarmIndexes());
+  co_return on_disk.ok() && !indexed.Is(ErrorCode::kUnavailable) &&
+      !in_memory.Is(ErrorCode::kUnavailable);
 }
 
 }  // namespace varve

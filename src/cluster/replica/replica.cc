@@ -6,6 +6,7 @@
 
 #include "base/counter.h"
 #include "base/hooks.h"
+#include "cluster/replica/warming.h"
 
 namespace varve {
 namespace {
@@ -44,7 +45,7 @@ Task<CheckpointPtr> ReadLastManifest(Storage storage) {
 
 // `prepared` and `previous` may be null.
 Task<Result<CheckpointPtr>> Open(Storage storage, CheckpointRef ref, CheckpointPtr prepared,
-                                 CheckpointPtr previous, bool warm, Duration leisure) {
+                                 CheckpointPtr previous, std::optional<Warming> warming) {
   CheckpointPtr checkpoint = std::move(prepared);
   if (!checkpoint || checkpoint->manifest().ref != ref) {
     CO_ASSIGN_OR_RETURN(
@@ -53,8 +54,8 @@ Task<Result<CheckpointPtr>> Open(Storage storage, CheckpointRef ref, CheckpointP
     checkpoint = std::make_shared<const Checkpoint>(storage, std::move(manifest));
   }
   storage.cache->ExpectTables(checkpoint->WholeTables());
-  if (previous && warm) co_await checkpoint->Warm(*previous, leisure);
-  if (previous && !warm) checkpoint->InheritHashIndexes(*previous);
+  if (previous && warming) co_await WarmForPickup(*checkpoint, *previous, *warming);
+  if (previous && !warming) checkpoint->InheritHashIndexes(*previous);
   Executor::Current().tasks().Spawn(LoadIndexes(checkpoint));
   co_return checkpoint;
 }
@@ -311,13 +312,15 @@ Task<Status> Replica::Rescue(Misses::Miss miss) {
 }
 
 Future<Result<CheckpointPtr>> Replica::Load(CheckpointRef ref, bool warm) {
-  // The leader's next job waits for its pickup.
-  const Duration leisure =
-      warm && !view_.leading ? (view_.applied_ts() - view_.checkpoint->cut_ts()) / kLeisuresInIngest
-                             : 0s;
-  return RunOn(*environment_.flush, [storage = environment_.storage, ref, warm, leisure,
+  std::optional<Warming> warming;
+  if (warm) {
+    // The leader's next job waits for its pickup.
+    const Duration gathered = view_.leading ? 0s : view_.applied_ts() - view_.checkpoint->cut_ts();
+    warming = {&views_, tuning_.ingest_bytes, gathered / kLeisuresInIngest};
+  }
+  return RunOn(*environment_.flush, [storage = environment_.storage, ref, warming,
                                      prepared = std::move(prepared_), previous = view_.checkpoint] {
-    return Open(storage, ref, prepared, previous, warm, leisure);
+    return Open(storage, ref, prepared, previous, warming);
   });
 }
 
