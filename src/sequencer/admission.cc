@@ -35,6 +35,7 @@ void Admission::Add(Proposal proposal, bool needs_date) {
     return;
   }
   bytes_ += proposal.bytes();
+  deadlines_ += DeadlineOf(proposal.command) ? 1 : 0;
   queue_.push_back(std::move(proposal));
   ++added_;
   if (!needs_date) return;
@@ -63,7 +64,7 @@ bool Admission::WantsDate() const {
 
 bool Admission::FrontAwaitsDate() const {
   return dated_ < needing_date_ && added_ - queue_.size() >= dated_ &&
-         std::get<Commit>(queue_.front().command).not_after.has_value();
+         DeadlineOf(queue_.front().command).has_value();
 }
 
 Task<> Admission::KeepDated() {
@@ -134,7 +135,7 @@ Task<> Admission::LookAgain(Connection connection, Instant overdue_at) {
     } else if (Now() >= overdue_at) {
       break;
     } else {
-      bytes_ -= proposal.bytes();
+      OnLeave(proposal);
       handlers_.refuse(proposal.id, found.error());
       parked.erase(parked.begin() + static_cast<ptrdiff_t>(i));
     }
@@ -183,8 +184,13 @@ Task<Result<Evidence>> Admission::LookUp(const Commit& commit) {
 Proposal Admission::TakeFront() {
   Proposal proposal = std::move(queue_.front());
   queue_.pop_front();
-  bytes_ -= proposal.bytes();
+  OnLeave(proposal);
   return proposal;
+}
+
+void Admission::OnLeave(const Proposal& proposal) {
+  bytes_ -= proposal.bytes();
+  deadlines_ -= DeadlineOf(proposal.command) ? 1 : 0;
 }
 
 }  // namespace varve

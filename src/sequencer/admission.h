@@ -40,6 +40,8 @@ class Admission {
   void Expire(ClusterTime now);
 
   bool empty() const { return queue_.empty() && undated_.empty(); }
+  // Whether any command here has a deadline, in whichever queue.
+  bool holds_deadline() const { return deadlines_ > 0 || !undated_.empty(); }
 
  private:
   using Connection = std::pair<uint64_t, uint64_t>;
@@ -50,6 +52,7 @@ class Admission {
   Task<Status> RenewEvidence(Proposal& proposal, Instant overdue_at);
   Task<Result<Evidence>> LookUp(const Commit& commit);
   Proposal TakeFront();
+  void OnLeave(const Proposal& proposal);
   bool FrontAwaitsDate() const;
   bool WantsDate() const;
   Task<> KeepDated();
@@ -60,6 +63,7 @@ class Admission {
   size_t limit_bytes_;
   Handlers handlers_;
   size_t bytes_ = 0;
+  size_t deadlines_ = 0;  // How many commits have one.
   size_t lookup_bytes_ = 0;
   std::deque<Proposal> queue_;
   // Commits set aside for a lookup. They come before any of the same connection in `queue_`.

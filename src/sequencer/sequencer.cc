@@ -91,6 +91,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
 Task<std::string> Sequencer::Run() {
   while (!ending_) {
     const Instant admit_time = Admit();
+    handlers_.on_deadlines_wait(admission_.holds_deadline());
     const Instant seal_time = SealTime();
     // A slow store may take 1 s over each request.
     const Duration patience =
@@ -140,7 +141,9 @@ void Sequencer::WarnIfTooSlow() {
 
 void Sequencer::Propose(Proposal proposal) {
   if (successor_) return;  // Its origin will send it to the next leader.
-  const bool needs_date = DeadlineOf(proposal.command) && handlers_.may_have_thawed();
+  const bool has_deadline = DeadlineOf(proposal.command).has_value();
+  if (has_deadline) handlers_.on_deadlines_wait(true);
+  const bool needs_date = has_deadline && handlers_.may_have_thawed();
   // Only commits are queued, so that a pin can be renewed while ingest is full.
   if (std::holds_alternative<Commit>(proposal.command)) {
     admission_.Add(std::move(proposal), needs_date);

@@ -38,6 +38,8 @@ class Sequencer {
     std::function<bool()> takes_leases;
     // Whether the monotonic clock may lately have missed a freeze.
     std::function<bool()> may_have_thawed;
+    // Says whether any write with a deadline has arrived, and is not yet judged.
+    std::function<void(bool)> on_deadlines_wait;
     // As DueWrites::Add. Not called if an earlier write of the batch is due as soon.
     std::function<void(Timestamp after, Instant due)> on_deadline;
   };

@@ -8,6 +8,7 @@ import http.server
 import os
 import re
 import threading
+import time
 from urllib.parse import urlsplit
 
 import pytest
@@ -60,6 +61,9 @@ class _Forward(http.server.BaseHTTPRequestHandler):
             reply = store.getresponse()
             return reply.status, reply.read()
 
+    def date_time_string(self, timestamp=None):
+        return super().date_time_string(self.server.clock())
+
     def log_message(self, *_):
         pass
 
@@ -76,6 +80,8 @@ class Proxy(http.server.ThreadingHTTPServer):
         self.direct = dict(os.environ)
         # Takes a method and a path. Gives a status and a body, or None to pass the request on.
         self.intercept = lambda *_: None
+        # Gives a reply's date, on the thread that ran `intercept` for its request.
+        self.clock = time.time
 
     def answer(self, method, part, status, body=b""):
         """From now on, to each request whose path has this part."""

@@ -1,6 +1,7 @@
 #include "cluster/leading/due_writes.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/hooks.h"
 #include "base/limits.h"
@@ -28,15 +29,25 @@ void DueWrites::OnApplied(Timestamp applied, Slot slot) {
   }
 }
 
+bool DueWrites::AllowsUndatedProof() {
+  // It would be judged by the date that the store last gave, which may be from before the freeze.
+  if (awaiting_verdict_) return false;
+  const std::lock_guard lock(mutex_);
+  if (!entries_.empty()) return false;
+  // Nothing will show that the applied writes were not overdue.
+  late_slot_ = applied_slot_;
+  applied_.reset();
+  return true;
+}
+
 Instant DueWrites::first_due() const {
   const std::lock_guard lock(mutex_);
   return entries_.empty() ? Instant::max() : std::ranges::min(entries_, {}, &Entry::due).due;
 }
 
-Instant DueWrites::SettledUntil(Instant moment, bool knows_time) const {
+Instant DueWrites::SettledUntil(Instant moment) const {
   const std::lock_guard lock(mutex_);
-  const auto oldest = std::ranges::find_if(
-      entries_, [&](const Entry& entry) { return !knows_time || IsOverdue(entry); });
+  const auto oldest = std::ranges::find_if(entries_, std::bind_front(&DueWrites::IsOverdue, this));
   return oldest == entries_.end() ? moment : std::min(moment, oldest->judged_at);
 }
 
@@ -45,8 +56,8 @@ Slot DueWrites::late_slot() const {
   return applied_ && IsOverdue(*applied_) ? applied_slot_ : late_slot_;
 }
 
-Proof DueWrites::Limit(Proof proof, bool knows_time) const {
-  const Instant moment = SettledUntil(proof.moment, knows_time);
+Proof DueWrites::Limit(Proof proof) const {
+  const Instant moment = SettledUntil(proof.moment);
   if (proof.store_date != Timestamp{}) {
     proof.store_date = proof.store_date - Elapsed(moment, proof.moment);
   }

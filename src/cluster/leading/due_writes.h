@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <optional>
@@ -16,21 +17,24 @@ class DueWrites {
  public:
   explicit DueWrites(const Store& store) : store_(store) {}
 
+  // Whether a write with a NOTAFTER has arrived, and has no verdict yet. Add it before this ends.
+  void SetAwaitingVerdict(bool any) { awaiting_verdict_ = any; }
   // A write is about to get a timestamp above `after`, and its deadline passes at `due`.
   void Add(Timestamp after, Instant due);
   // A published View has applied this timestamp, and the record at this slot.
   void OnApplied(Timestamp applied, Slot slot);
 
-  bool empty() const { return first_due() == Instant::max(); }
+  // Call as a look begins that may bring no date, on a machine that may have been frozen with its
+  // clock. False if only a look at the store can show whether a deadline has passed.
+  bool AllowsUndatedProof();
   // When the first deadline passes. No lease may last longer.
   Instant first_due() const;
-  // When the oldest overdue write was judged, or `moment` if that is sooner. Unless the caller
-  // `knows_time`, a freeze may have made any of them overdue.
-  Instant SettledUntil(Instant moment, bool knows_time = true) const;
+  // When the oldest overdue write was judged, or `moment` if that is sooner.
+  Instant SettledUntil(Instant moment) const;
   // Every write that has been applied, and is overdue, is at or below this slot.
   Slot late_slot() const;
   // As much of a proof as may be given. Call once its evidence is in.
-  Proof Limit(Proof proof, bool knows_time = true) const;
+  Proof Limit(Proof proof) const;
 
  private:
   struct Entry {
@@ -45,6 +49,7 @@ class DueWrites {
   bool IsOverdue(const Entry& entry) const;
 
   const Store& store_;
+  std::atomic<bool> awaiting_verdict_ = false;
   mutable std::mutex mutex_;
   std::deque<Entry> entries_;
   Slot late_slot_;

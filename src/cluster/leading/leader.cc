@@ -39,6 +39,7 @@ Leader::Leader(NodeContext& node)
                   .name_panel = [this](Slot slot, bool last) { return prover_.OnSend(slot, last); },
                   .takes_leases = [this] { return node_.shared.freezes.counted(); },
                   .may_have_thawed = [this] { return MayHaveThawed(node_.shared.freezes); },
+                  .on_deadlines_wait = [this](bool any) { due_writes_->SetAwaitingVerdict(any); },
                   .on_deadline = std::bind_front(&Leader::OnDeadline, this)}),
       collector_({*node.shared.environment.storage.store, node.shared.environment.storage.cluster,
                   node.roots, node.replica.tailer().gate()},

@@ -24,8 +24,7 @@ constexpr Duration kLookPatience = 100ms;
 
 }  // namespace
 
-ProofDesk::ProofDesk(NodeShared& shared, Gate& gate, const DueWrites& due_writes,
-                     Promise<Error> deposed)
+ProofDesk::ProofDesk(NodeShared& shared, Gate& gate, DueWrites& due_writes, Promise<Error> deposed)
     : shared_(shared),
       tuning_(shared.tuning.proofs),
       gate_(gate),
@@ -129,7 +128,7 @@ Task<> ProofDesk::Look() {
   const Instant sent_at = sent_at_ = Now();
   ++looks_;
   // Deputies may have been frozen with this machine, so only the store shows a deadline's passing.
-  const bool needs_date = !shared_.freezes.counted() && !due_writes_.empty();
+  const bool needs_date = !shared_.freezes.counted() && !due_writes_.AllowsUndatedProof();
   const Status open = co_await (needs_date ? gate_.LookInStore() : gate_.Look());
   --looks_;
   wake_.Notify();

@@ -19,7 +19,7 @@ namespace varve {
 class ProofDesk {
  public:
   // `deposed` is set if a look finds the gate closed.
-  ProofDesk(NodeShared& shared, Gate& gate, const DueWrites& due_writes, Promise<Error> deposed);
+  ProofDesk(NodeShared& shared, Gate& gate, DueWrites& due_writes, Promise<Error> deposed);
 
   // Takes a follower's link, on which it will ask.
   void Accept(std::unique_ptr<Link> link);
@@ -49,7 +49,7 @@ class ProofDesk {
   NodeShared& shared_;
   const ProofTuning& tuning_;
   Gate& gate_;
-  const DueWrites& due_writes_;
+  DueWrites& due_writes_;
   Promise<Error> deposed_;
   std::list<Asker> askers_;
   bool has_had_askers_ = false;

@@ -14,7 +14,7 @@ constexpr Duration kDeputiesInterval = 50ms;
 constexpr Duration kWarningInterval = 10s;
 
 Task<Done> ServeUntil(Promise<Done> ended, NodeShared& shared, std::shared_ptr<Gate> gate,
-                      std::shared_ptr<const DueWrites> due_writes, Promise<Error> deposed) {
+                      std::shared_ptr<DueWrites> due_writes, Promise<Error> deposed) {
   ProofDesk desk(shared, *gate, *due_writes, std::move(deposed));
   {
     Transport& transport = *shared.environment.transport;
@@ -28,7 +28,7 @@ Task<Done> ServeUntil(Promise<Done> ended, NodeShared& shared, std::shared_ptr<G
 
 }  // namespace
 
-Prover::Prover(NodeContext& node, Sequencer& sequencer, std::shared_ptr<const DueWrites> due_writes)
+Prover::Prover(NodeContext& node, Sequencer& sequencer, std::shared_ptr<DueWrites> due_writes)
     : node_(node),
       sequencer_(sequencer),
       gate_(std::make_shared<Gate>(node.shared, node.replica.tailer().gate())),
@@ -87,8 +87,10 @@ Task<> Prover::RunDesk() {
 
 Task<Status> Prover::ProveBy(Task<Status> (Gate::*look)()) {
   const Instant sent_at = Now();
-  CO_RETURN_IF_ERROR(co_await std::invoke(look, gate_));
   Freezes& freezes = node_.shared.freezes;
+  const bool proves_reads =
+      look == &Gate::LookInStore || freezes.counted() || due_writes_->AllowsUndatedProof();
+  CO_RETURN_IF_ERROR(co_await std::invoke(look, gate_));
   freezes.CheckHostClock();
   const Instant frozen_at = freezes.long_noticed_at();
   if (frozen_at > frozen_at_ && freezes.counted()) sequencer_.OnFrozen();
@@ -99,9 +101,10 @@ Task<Status> Prover::ProveBy(Task<Status> (Gate::*look)()) {
   node_.replica.ServeUntil(sent_at + serving);
   // On a store that is too slow for any lease it answers no probe, so reads wait for a record.
   gate_->SetStallsAt(open_at_ + serving);
-  node_.replica.Prove(due_writes_->Limit(
-      {Proof::Source::kLeader, sent_at, node_.replica.applied_slot(), gate_->ProofDate()},
-      freezes.counted() || look == &Gate::LookInStore));
+  if (proves_reads) {
+    node_.replica.Prove(due_writes_->Limit(
+        {Proof::Source::kLeader, sent_at, node_.replica.applied_slot(), gate_->ProofDate()}));
+  }
   co_return kOk;
 }
 

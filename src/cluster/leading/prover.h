@@ -14,7 +14,7 @@ namespace varve {
 // on another thread, make those that reads need.
 class Prover {
  public:
-  Prover(NodeContext& node, Sequencer& sequencer, std::shared_ptr<const DueWrites> due_writes);
+  Prover(NodeContext& node, Sequencer& sequencer, std::shared_ptr<DueWrites> due_writes);
   ~Prover();
 
   // As LookAtGate. Only the store confirms a record, since a takeover tells the deputies nothing.
@@ -36,7 +36,7 @@ class Prover {
   NodeContext& node_;
   Sequencer& sequencer_;
   const std::shared_ptr<Gate> gate_;
-  const std::shared_ptr<const DueWrites> due_writes_;
+  const std::shared_ptr<DueWrites> due_writes_;
   Instant frozen_at_ = Now();  // The sequencer knows of any long freeze before this.
   Instant open_at_ = Now();    // When the newest look began that found the gate open.
   Instant warned_at_ = kLongAgo;

@@ -141,6 +141,26 @@ TEST_P(LateLanding, IsRefusedByALeaderThatWasFrozenPastTheDeadline) {
   EXPECT_EQ(Outcome(leader_.Submit(Booking(1s))), "OK");
 }
 
+TEST_P(LateLanding, IsNotJudgedByADateFromBeforeAReadThatLackedIt) {
+  const Commit booking = Booking(1s);
+  SimStore::Trap date(cluster_.store(),
+                      {.op = StoreOp::kGet, .prefix = "cluster", .process = leader_.name()},
+                      Fate::kHoldReply);
+  auto write = leader_.SubmitAsync(booking);
+  cluster_.RunFor(5ms);
+  for (TestNode& node : cluster_.nodes()) {
+    GetParam().trust_clock ? node.Freeze() : node.FreezeWithClock();
+  }
+  cluster_.RunFor(1s + kDeadlineSlack);
+  for (TestNode& node : cluster_.nodes()) {
+    node.process().StepWallClock(-1s - kDeadlineSlack);
+    node.Thaw();
+  }
+  const std::string seen = leader_.Get("k");
+  date.Release();
+  EXPECT_EQ(seen, write.get().ok() ? "booked" : "old");
+}
+
 TEST_P(LateLanding, IsRefusedThoughTheFreezeHasMadeFastClocksRight) {
   for (TestNode& node : cluster_.nodes()) node.process().StepWallClock(6s);
   cluster_.RunFor(80s);
