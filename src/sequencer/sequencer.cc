@@ -23,17 +23,8 @@ constexpr Duration kStallPatience = 5s;
 constexpr size_t kMostStalledBytes = 64 * kMiB;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kClockCheckInterval = 250ms;
-// While the store is full, garbage is looked for this often.
-constexpr Duration kFullHorizonInterval = 2s;
-// Each generation costs every read a lookup, so cuts wait while this many await a checkpoint.
-constexpr size_t kMaxGenerations = 8;
 // The judge's index of recent writes is sized for a few full records of small rows.
 constexpr size_t kRecordBytesPerBucket = 48;
-
-bool ChangesRows(const Batch& batch) {
-  return std::ranges::any_of(batch.verdicts,
-                             [](const Verdict& verdict) { return !verdict.mutations.empty(); });
-}
 
 }  // namespace
 
@@ -53,7 +44,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
       judge_(views.Load()->applied_ts(), 1 + (tuning.record_bytes / kRecordBytesPerBucket),
              [this](const Verdict& verdict) { return reserve_.Admit(verdict); }),
       throttle_(tuning),
-      window_(tuning, pace.least()),
+      batches_(tuning, pace.least()),
       admission_(
           *storage.store, views, tuning.queue_bytes,
           {.refuse = [this](WriteId id,
@@ -69,7 +60,11 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
            .background = &background,
            .look_at_gate = handlers_.look_at_gate,
            .name_panel = handlers_.name_panel,
-           .on_stored = [this](const Confirmation& stored) { OnStored(stored); },
+           .on_stored =
+               [this](const Confirmation& stored) {
+                 batches_.OnStored(std::get<BatchPart>(stored.record.body), stored.began, Now());
+                 Wake();
+               },
            .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
            .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
            .on_deposed = [this](const Error& why) { OnDeposed(why); }}) {
@@ -97,7 +92,7 @@ Task<std::string> Sequencer::Run() {
     const Duration patience =
         state_.settings.lease + kStallPatience + (StorePace::RequestsInACreate(store_) - 1) * 2s;
     // Refusals pile up in the open batch meanwhile.
-    const Instant of_use_at = open_bytes_ < kMostStalledBytes ? vouched_at_ : kLongAgo;
+    const Instant of_use_at = batches_.open_bytes() < kMostStalledBytes ? vouched_at_ : kLongAgo;
     const Instant give_up_time =
         std::max(writer_.oldest_attempt().value_or(Now()), of_use_at) + patience;
     if (Now() >= give_up_time) {
@@ -156,12 +151,12 @@ void Sequencer::Propose(Proposal proposal) {
 }
 
 void Sequencer::Announce(CheckpointRef checkpoint) {
-  open_.checkpoint = checkpoint;
+  batches_.open().checkpoint = checkpoint;
   Wake();
 }
 
 Slot Sequencer::WriteSoon() {
-  record_wanted_ = true;
+  batches_.WantSoon();
   Wake();
   return writer_.next_slot();
 }
@@ -192,40 +187,11 @@ Result<Receipt> Sequencer::Administer(const Command& command) {
   RETURN_IF_ERROR(WatchDeadline(command));
   const ClusterTime now = clock_.Next();
   RETURN_IF_ERROR(CheckDeadline(command, now.ts));
-  Receipt receipt{now.ts};
-  if (std::holds_alternative<CutNow>(command)) {
-    cut_wanted_ = true;
-    cut_asked_ts_ = now.ts;
-    return receipt;
-  }
-  if (const auto* handover = std::get_if<varve::HandOver>(&command)) {
-    if (handover->successor == views_.Load()->leadership->name) return receipt;
-    ASSIGN_OR_RETURN(std::string successor, census_.ChooseSuccessor(handover->successor));
-    HandOver({std::move(successor)});
-    receipt.number = epoch_.number;
-    return receipt;
-  }
-
-  state_changed_ = true;
-  standstills_.DiscountUntil(now, state_);
-  if (const auto* add = std::get_if<AddPin>(&command)) {
-    RETURN_IF_ERROR(Apply(*add, now, state_));
-    receipt.number = state_.pins.back().id;
-  } else if (const auto* renew = std::get_if<RenewPin>(&command)) {
-    RETURN_IF_ERROR(Apply(*renew, now, state_));
-  } else if (const auto* remove = std::get_if<RemovePin>(&command)) {
-    RETURN_IF_ERROR(Apply(*remove, now, state_));
-  } else if (const auto* configure = std::get_if<Configure>(&command)) {
-    ASSIGN_OR_RETURN(state_.settings, Changed(state_.settings, *configure));
-  } else if (const auto* raise = std::get_if<RaiseFormat>(&command)) {
-    if (raise->format < state_.format) {
-      return MakeError(ErrorCode::kInvalid, "the cluster is in format {}, and cannot go back",
-                       state_.format);
-    }
-    if (raise->format > state_.format) RETURN_IF_ERROR(census_.CheckAllRead(raise->format));
-    state_.format = raise->format;
-  }
-  return receipt;
+  Administration::Outcome outcome = administration_.Decide(command, now);
+  state_changed_ |= outcome.changes_state;
+  if (outcome.wants_cut) cuts_.Ask(now.ts);
+  if (outcome.successor) HandOver({*std::move(outcome.successor)});
+  return std::move(outcome.receipt);
 }
 
 Instant Sequencer::Admit() {
@@ -241,16 +207,16 @@ Instant Sequencer::Admit() {
     REACHED("sequencer.ingest_full");
     return Instant::max();
   }
-  reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);
+  reserve_.SetUnapplied(batches_.unconfirmed_bytes());
   if (!reserve_.Covers()) return Instant::max();
   if (Now() < throttle_.open_at()) return throttle_.open_at();
-  const size_t bytes_before = open_bytes_;
-  while (open_bytes_ < window_.batch_bytes() && window_.has_room()) {
+  const size_t bytes_before = batches_.open_bytes();
+  while (batches_.has_room()) {
     std::optional<Proposal> proposal = admission_.Next(*view, now);
     if (!proposal) break;
     AddVerdict(Decide(*std::move(proposal), *view));
   }
-  throttle_.Charge(open_bytes_ - bytes_before, *view, now.ts);
+  throttle_.Charge(batches_.open_bytes() - bytes_before, *view, now.ts);
   return Instant::max();
 }
 
@@ -293,82 +259,61 @@ void Sequencer::HearStore() {
 
 void Sequencer::AddVerdict(Verdict verdict) {
   (verdict.refusal ? refusals : commits).Add();
-  open_bytes_ += sizeof(Verdict) + (verdict.refusal ? verdict.refusal->message.size() : 0);
-  for (const Mutation& mutation : verdict.mutations) {
-    open_bytes_ += sizeof(Mutation) + mutation.key.size() + mutation.payload.size();
-  }
-  open_.verdicts.push_back(std::move(verdict));
+  batches_.Add(std::move(verdict));
 }
 
 // Only a later batch can say when a write took effect, so the last one waits for them all (F9).
-bool Sequencer::IsHandoverDue() const {
-  return successor_ && !ChangesRows(open_) &&
-         std::ranges::none_of(in_flight_, ChangesRows, &Sent::batch);
-}
+bool Sequencer::IsHandoverDue() const { return successor_ && !batches_.UnconfirmedChangesRows(); }
 
 Instant Sequencer::SealTime() const {
   if (sealed_last_ || !writer_.HasRoom(state_.settings.lease)) return Instant::max();
-  if (IsHandoverDue() || open_bytes_ >= window_.batch_bytes()) return kLongAgo;
-  const Duration heartbeat = Heartbeat(state_.settings.lease);
+  if (IsHandoverDue()) return kLongAgo;
   // In a full store, a log that has nearly used its share grows no faster than it must. What
   // changes no row is held back sooner, or a busy client would cost a root every few seconds.
   const bool sparing = reserve_.full() && LogShareUsed(views_.Load()->checkpoint->manifest().cut) >
-                                              (ChangesRows(open_) ? 0.75 : 0.25);
-  // Spread the creates in flight evenly, so that a write never waits long for the next one.
-  const auto share = create_time_ / static_cast<int64_t>(tuning_.records_in_flight);
-  if ((!open_.verdicts.empty() && !sparing) || open_.checkpoint || record_wanted_ ||
-      reserve_.full() != state_.store_full) {
-    const int64_t few = tuning_.sequencer.nodes_per_spacing;
-    const int64_t nodes = std::clamp(nodes_, few, few * tuning_.sequencer.most_spacings);
-    const Duration spacing = std::min(heartbeat, tuning_.record_spacing * nodes / few);
-    return sealed_at_ + (writer_.in_flight() == 0 ? spacing / 2 : std::max(spacing, share));
-  }
-  const Duration pause = writer_.in_flight() == 0 ? heartbeat : std::max(heartbeat, share);
-  return std::min(sealed_at_ + pause, horizons_moved_at_ + horizon_interval());
+                                              (batches_.OpenChangesRows() ? 0.75 : 0.25);
+  return batches_.SealTime({.heartbeat = Heartbeat(state_.settings.lease),
+                            .nodes = nodes_,
+                            .records_in_flight = writer_.in_flight(),
+                            .sparing = sparing,
+                            .has_news = reserve_.full() != state_.store_full,
+                            .wanted_by = cuts_.due_at()});
 }
 
 double Sequencer::LogShareUsed(const Cut& since) const {
   return reserve_.LogShareUsed(writer_.next_slot().value - since.slot.value);
 }
 
-Duration Sequencer::horizon_interval() const {
-  const Duration interval = state_.settings.checkpoint_interval;
-  return reserve_.full() ? std::min(interval, kFullHorizonInterval) : interval;
-}
-
 void Sequencer::Seal() {
-  sealed_at_ = Now();
+  const Instant began = Now();
   sealed_last_ = IsHandoverDue();
-  record_wanted_ = false;
-  open_.stamping = clock_.Stamp(open_.verdicts);
-  open_.confirmed_late = clock_.TakeLateConfirmations();
-  FollowWallClocks();
-  open_.closed = clock_.Next();
-  state_changed_ |= standstills_.OnBatchClosed(open_.closed, state_);
-  open_.dated_ts = state_.timeline.dated_ts();
+  Batch& batch = batches_.open();
+  batch.stamping = clock_.Stamp(batch.verdicts);
+  batch.confirmed_late = clock_.TakeLateConfirmations();
+  FollowWallClocks(began);
+  batch.closed = clock_.Next();
+  state_changed_ |= standstills_.OnBatchClosed(batch.closed, state_);
+  batch.dated_ts = state_.timeline.dated_ts();
   const Instant closed_at = Now();
   if (state_.store_full != reserve_.full()) {
     state_.store_full = reserve_.full();
     state_changed_ = true;
-    cuts_since_full_ = 0;
-    cut_wanted_ |= reserve_.full();
+    cuts_.OnFullnessChanged();
   }
-  MarkCut(*views_.Load());
+  MarkCut(*views_.Load(), began);
   if (std::exchange(state_changed_, false)) {
-    open_.state = state_;
-    if (open_.cut) open_.state->calendar.unchecked = clock_.Unchecked();
+    batch.state = state_;
+    if (batch.cut) batch.state->calendar.unchecked = clock_.Unchecked();
   }
 
-  if (open_.state && PLANTED_BUG("seals_unsound_state")) open_.state->timeline.spans.clear();
+  if (batch.state && PLANTED_BUG("seals_unsound_state")) batch.state->timeline.spans.clear();
+  const auto& in_flight = batches_.in_flight();
   const Timestamp closed_before =
-      in_flight_.empty() ? views_.Load()->applied_ts() : in_flight_.back().batch.closed.ts;
+      in_flight.empty() ? views_.Load()->applied_ts() : in_flight.back().batch.closed.ts;
   // Once it was in the log, every node would stop at it for good.
-  INVARIANT(CanFollow(open_, closed_before), "a leader writes only a batch that nodes will apply");
-  const Bytes encoded = Encode(open_);
-  const size_t state_bytes = open_.state ? EncodedSize(*open_.state) : 0;
-  in_flight_.push_back({std::exchange(open_, {}), closed_at, window_.OnSent(open_bytes_)});
-  in_flight_bytes_ += encoded.size();
-  open_bytes_ = 0;
+  INVARIANT(CanFollow(batch, closed_before), "a leader writes only a batch that nodes will apply");
+  const size_t state_bytes = batch.state ? EncodedSize(*batch.state) : 0;
+  const Bytes encoded = batches_.Seal(began, closed_at);
   open_deadline_.reset();
   if (sealed_last_) {
     handlers_.on_handover();
@@ -379,42 +324,34 @@ void Sequencer::Seal() {
   }
 }
 
-void Sequencer::FollowWallClocks() {
-  if (sealed_at_ - followed_at_ >= kClockCheckInterval) {
-    followed_at_ = sealed_at_;
-    const Timestamp now = clock_.Read().ts;
-    const std::vector<NodeClock> clocks = census_.clocks(now);
+void Sequencer::FollowWallClocks(Instant now) {
+  if (now - followed_at_ >= kClockCheckInterval) {
+    followed_at_ = now;
+    const Timestamp ts = clock_.Read().ts;
+    const std::vector<NodeClock> clocks = census_.clocks(ts);
     nodes_ = std::ssize(clocks);
-    clock_.Follow(clocks, now, census_.settled());
+    clock_.Follow(clocks, ts, census_.settled());
   }
   state_changed_ |= clock_.Settle(sealed_last_, state_);
 }
 
-void Sequencer::MarkCut(const View& view) {
+void Sequencer::MarkCut(const View& view, Instant now) {
+  Batch& batch = batches_.open();
   const Generation& newest = *view.generations.back();
-  const bool overfull = cuts_in_flight_ == 0 && !open_.verdicts.empty() &&
-                        newest.sizes().flushed > 0 && newest.bytes() >= tuning_.generation_bytes;
-  if (sealed_at_ >= horizons_moved_at_ + horizon_interval() || overfull || cut_wanted_) {
-    horizons_moved_at_ = sealed_at_;
-    AdvanceHorizons(open_.closed, state_);
-    const Timestamp overdue = state_.timeline.Outlived(tuning_.ticket_patience, open_.closed);
-    const Timestamp oldest_open = std::max(census_.holds().oldest_blob_ticket, overdue);
-    state_.closed_blob_ticket = std::max(state_.closed_blob_ticket, oldest_open - 1us);
-    state_changed_ = true;
-    if (!overfull && !cut_wanted_ && !IsWorthCutting(view)) return;
-    ++cuts_since_full_;
-    open_.cut = view.generations.size() + cuts_in_flight_ < kMaxGenerations;
-    cut_wanted_ = !open_.cut;
-    cuts_in_flight_ += open_.cut ? 1 : 0;
-  }
+  const CutPolicy::Sealing sealing{.at = now,
+                                   .has_verdicts = !batch.verdicts.empty(),
+                                   .generations = view.generations.size(),
+                                   .newest_bytes = newest.sizes().flushed > 0 ? newest.bytes() : 0};
+  if (!cuts_.MovesHorizons(sealing)) return;
+  AdvanceHorizons(batch.closed, state_);
+  const Timestamp overdue = state_.timeline.Outlived(tuning_.ticket_patience, batch.closed);
+  const Timestamp oldest_open = std::max(census_.holds().oldest_blob_ticket, overdue);
+  state_.closed_blob_ticket = std::max(state_.closed_blob_ticket, oldest_open - 1us);
+  state_changed_ = true;
+  batch.cut = cuts_.OnHorizonsMoved(sealing, [&] { return CutFreesRoom(view); });
 }
 
-// Each checkpoint takes room, so a full store gets only those that free something.
-bool Sequencer::IsWorthCutting(const View& view) const {
-  // The first two cuts after the store fills are always made. The second frees the blobs of the
-  // writes that were refused when it filled.
-  if (!reserve_.full() || cuts_since_full_ < 2) return true;
-  if (view.generations.size() > 1 || cuts_in_flight_ > 0) return false;
+bool Sequencer::CutFreesRoom(const View& view) const {
   const Cut& last = *view.last_cut;
   const Tree& tree = view.checkpoint->manifest().tree;
   return LogShareUsed(last) > 0.5 ||
@@ -422,30 +359,19 @@ bool Sequencer::IsWorthCutting(const View& view) const {
          GarbageBytes(tree, state_) > GarbageBytes(tree, last.state);
 }
 
-void Sequencer::OnStored(const Confirmation& stored) {
-  create_time_ += (Elapsed(stored.began, Now()) - create_time_) / 8;
-  if (std::get<BatchPart>(stored.record.body).last) {
-    const Sent& sent = in_flight_[stored_batches_++];
-    window_.OnStored(sent.flight, Elapsed(sent.closed_at, Now()));
-  }
-  Wake();
-}
-
 void Sequencer::OnConfirmed(const Confirmation& confirmation) {
-  const auto& [batch, closed_at, flight] = in_flight_.front();
+  const auto& [batch, closed_at, flight] = batches_.in_flight().front();
   const auto& part = std::get<BatchPart>(confirmation.record.body);
   clock_.OnConfirmed(batch.closed, part.last);
   HearStore();
   handlers_.on_confirmed(confirmation, batch.closed, closed_at);
-  in_flight_bytes_ -= part.bytes.size();
-  reserve_.SetUnapplied(open_bytes_ + in_flight_bytes_);
-  reserve_.SetLastSlot(confirmation.record.position.slot);
   if (part.last) {
     for (const Verdict& verdict : batch.verdicts) judge_.Forget(verdict);
-    cuts_in_flight_ -= batch.cut ? 1 : 0;
-    --stored_batches_;
-    in_flight_.pop_front();
+    if (batch.cut) cuts_.OnCutApplied();
   }
+  batches_.OnConfirmed(part);
+  reserve_.SetUnapplied(batches_.unconfirmed_bytes());
+  reserve_.SetLastSlot(confirmation.record.position.slot);
   if (confirmation.record.handover) ending_ = "it handed over";
   Wake();
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <optional>
 #include <string>
@@ -9,10 +8,12 @@
 #include "flow/tuning.h"
 #include "layers/view_cell.h"
 #include "log/log_writer.h"
+#include "sequencer/administration.h"
 #include "sequencer/admission.h"
+#include "sequencer/batch_builder.h"
 #include "sequencer/census.h"
 #include "sequencer/cluster_clock.h"
-#include "sequencer/flight_window.h"
+#include "sequencer/cut_policy.h"
 #include "sequencer/judge.h"
 #include "sequencer/lost_time.h"
 #include "sequencer/reserve.h"
@@ -21,8 +22,8 @@
 
 namespace varve {
 
-// Puts one epoch's commands in order: it has each judged, gathers the verdicts into batches, marks
-// cuts, and shows with empty batches that the leader is alive.
+// Puts one epoch's commands in order. It gives each a timestamp, has the Judge or Administration
+// decide it, and writes the BatchBuilder's batches to the log. Empty ones show that it is alive.
 class Sequencer {
  public:
   struct Handlers {
@@ -40,7 +41,8 @@ class Sequencer {
     std::function<bool()> may_have_thawed;
     // Says whether any write with a deadline has arrived, and is not yet judged.
     std::function<void(bool)> on_deadlines_wait;
-    // As DueWrites::Add. Not called if an earlier write of the batch is due as soon.
+    // A write is about to get a timestamp above `after`, and its deadline passes at `due`. Not
+    // called if an earlier write of the batch is due as soon.
     std::function<void(Timestamp after, Instant due)> on_deadline;
   };
 
@@ -71,21 +73,15 @@ class Sequencer {
   // Whether the timeline shows every freeze that OnFrozen was told of.
   bool HasLoggedFreezes() const { return clock_.HasLoggedFreezes(views_.Load()->dated_ts); }
   // When a client last asked for a checkpoint.
-  Timestamp cut_asked_ts() const { return cut_asked_ts_; }
+  Timestamp cut_asked_ts() const { return cuts_.asked_ts(); }
   // The machine is known to have been frozen for long.
   void OnFrozen() { clock_.OnFrozen(); }
   // Call after a pickup, which may have made room in ingest, and when the reserve changes.
   void OnLayersChanged();
 
  private:
-  struct Sent {
-    Batch batch;
-    Instant closed_at;
-    FlightWindow::Flight flight;
-  };
-
   void Wake() { wake_.Notify(); }
-  // For a command that is no commit.
+  // Decides a command of pins, settings, checkpoints or the lead. These wait behind no commit.
   Verdict DecideOther(const Proposal& proposal);
   Result<Receipt> Administer(const Command& command);
   // Judges the commits that may go now, and says when more may go.
@@ -100,13 +96,11 @@ class Sequencer {
   Instant SealTime() const;
   void Seal();
   void WarnIfTooSlow();
-  void FollowWallClocks();
+  void FollowWallClocks(Instant now);
   double LogShareUsed(const Cut& since) const;
-  // How often the horizons move.
-  Duration horizon_interval() const;
-  void MarkCut(const View& view);
-  bool IsWorthCutting(const View& view) const;
-  void OnStored(const Confirmation& stored);
+  void MarkCut(const View& view, Instant now);
+  // Whether a checkpoint would give a full store some room back.
+  bool CutFreesRoom(const View& view) const;
   void OnConfirmed(const Confirmation& confirmation);
 
   const Store& store_;
@@ -123,27 +117,17 @@ class Sequencer {
   ClusterState state_;  // As sequenced: ahead of the View's.
   bool state_changed_ = false;
   Judge judge_;
+  Administration administration_{state_, standstills_, census_, views_.Load()->leadership->name,
+                                 epoch_.number};
   Throttle throttle_;
-  FlightWindow window_;
+  BatchBuilder batches_;
+  CutPolicy cuts_{state_, tuning_.generation_bytes};
 
-  Batch open_;
-  size_t open_bytes_ = 0;
-  std::optional<Timestamp> open_deadline_;  // The first to pass.
-  std::deque<Sent> in_flight_;
-  size_t stored_batches_ = 0;  // Of those, from the first on.
-  size_t in_flight_bytes_ = 0;
-  Instant sealed_at_ = kLongAgo;
+  std::optional<Timestamp> open_deadline_;  // The first to pass, in the open batch.
   Instant vouched_at_ = kLongAgo;
   Instant warned_at_ = kLongAgo;
   int64_t nodes_ = 1;
-  Duration create_time_{};  // A moving average.
   Instant followed_at_ = kLongAgo;
-  Instant horizons_moved_at_ = kLongAgo;
-  bool record_wanted_ = false;
-  bool cut_wanted_ = false;
-  Timestamp cut_asked_ts_;
-  size_t cuts_in_flight_ = 0;
-  int64_t cuts_since_full_ = 0;
 
   std::optional<Successor> successor_;
   bool sealed_last_ = false;

@@ -1,0 +1,59 @@
+#include "sequencer/administration.h"
+
+namespace varve {
+
+Administration::Outcome Administration::Run(const Commit&, ClusterTime) {
+  return {Error{ErrorCode::kInvalid, "a commit is for the judge to decide"}};
+}
+
+Administration::Outcome Administration::Run(const CutNow&, ClusterTime now) {
+  return {.receipt = Receipt{now.ts}, .wants_cut = true};
+}
+
+Administration::Outcome Administration::Run(const HandOver& command, ClusterTime now) {
+  if (command.successor == leader_) return {Receipt{now.ts}};
+  Result<std::string> successor = census_.ChooseSuccessor(command.successor);
+  if (!successor.ok()) return {successor.error()};
+  return {.receipt = Receipt{now.ts, epoch_number_}, .successor = *std::move(successor)};
+}
+
+Administration::Outcome Administration::Run(const auto& command, ClusterTime now) {
+  standstills_.DiscountUntil(now, state_);
+  return {.receipt = Change(command, now), .changes_state = true};
+}
+
+Administration::Outcome Administration::Decide(const Command& command, ClusterTime now) {
+  return std::visit([this, now](const auto& kind) { return this->Run(kind, now); }, command);
+}
+
+Result<Receipt> Administration::Change(const AddPin& command, ClusterTime now) {
+  RETURN_IF_ERROR(Apply(command, now, state_));
+  return Receipt{now.ts, state_.pins.back().id};
+}
+
+Result<Receipt> Administration::Change(const RenewPin& command, ClusterTime now) {
+  RETURN_IF_ERROR(Apply(command, now, state_));
+  return Receipt{now.ts};
+}
+
+Result<Receipt> Administration::Change(const RemovePin& command, ClusterTime now) {
+  RETURN_IF_ERROR(Apply(command, now, state_));
+  return Receipt{now.ts};
+}
+
+Result<Receipt> Administration::Change(const Configure& command, ClusterTime now) {
+  ASSIGN_OR_RETURN(state_.settings, Changed(state_.settings, command));
+  return Receipt{now.ts};
+}
+
+Result<Receipt> Administration::Change(const RaiseFormat& command, ClusterTime now) {
+  if (command.format < state_.format) {
+    return MakeError(ErrorCode::kInvalid, "the cluster is in format {}, and cannot go back",
+                     state_.format);
+  }
+  if (command.format > state_.format) RETURN_IF_ERROR(census_.CheckAllRead(command.format));
+  state_.format = command.format;
+  return Receipt{now.ts};
+}
+
+}  // namespace varve
