@@ -26,6 +26,6 @@ After 80 s with it on, writes resumed within 0.5 s. Meanwhile each candidate's t
 **A copy,** as a model-made test of the fix found, has nothing but versions if it was made while versioning was on. It had no leader even after a suspension, and `verify` failed. `verify` only checks seals, so it now reads any version.
 A node cannot tell such a latch from one that shows through a later write, so it still waits, and now names both cures: copy the store again, or run `takeover --store-is-whole`.
 
-**What is left.** A proxy that drops `x-amz-version-id` hides all this. And an object that was written with versioning stays under its delete marker, so it can show again while drives are away, as after a power cut that undoes a delete.
+**What is left.** A proxy that drops `x-amz-version-id` hid all this, [until trials asked the bucket too](proxy-hides-versioning.md). An object that was written with versioning stays under its delete marker, so it can show again while drives are away, as after a power cut that undoes a delete.
 
 **Tests.** `tests/e2e/durability/test_versioned_bucket.py`, above all `test_no_acknowledged_write_is_lost_to_an_old_version_of_a_mark`, and `S3.AVersionOfMiniosIsNoLatch`.

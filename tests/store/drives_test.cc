@@ -22,6 +22,7 @@ std::string CheckUnlisted(const std::string& name, const Response& health, int l
     response.server = name;
     return response;
   });
+  const Variable is_amazon("VARVE_S3_IS_AMAZON", name == "AmazonS3" ? "yes" : "no");
   BlockingStore store({.url = "s3://bucket"});
   EXPECT_EQ(store.Look("a"), "absent");
   return Message(store.Run(store.async().CheckWhole()));

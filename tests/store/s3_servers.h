@@ -42,6 +42,7 @@ struct S3Variables {
   Variable unsynced{"VARVE_ACCEPT_NO_JOURNAL", "yes"};
   Variable addressing{"VARVE_S3_ADDRESSING", ""};
   Variable syncs{"VARVE_S3_SYNCS", "yes"};
+  Variable is_amazon{"VARVE_S3_IS_AMAZON", ""};
   Variable no_proxy{"no_proxy", "*"};
 };
 
@@ -106,6 +107,8 @@ class MockS3 {
 
   std::unique_ptr<Server> server_;
   S3Variables variables_;
+  // A response's `server` can name MinIO or SeaweedFS in spite of this.
+  Variable is_amazon_{"VARVE_S3_IS_AMAZON", "yes"};
 };
 
 }  // namespace varve

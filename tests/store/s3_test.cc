@@ -1,10 +1,13 @@
 #include <sys/resource.h>
 
+#include <future>
+#include <mutex>
 #include <random>
 #include <ranges>
 #include <thread>
 
 #include "flow/hedge_timer.h"
+#include "store/s3/answer.h"
 #include "store/s3/signer.h"
 #include "store/s3/window.h"
 #include "tests/store/s3_servers.h"
@@ -46,6 +49,64 @@ TEST(S3Settings, TheDefaultRegionAndItsPartitionChooseTheHost) {
   EXPECT_EQ(UrlOf(Parse("s3://b", {{"AWS_DEFAULT_REGION", "cn-north-1"}})),
             "https://b.s3.cn-north-1.amazonaws.com.cn/cluster");
   EXPECT_EQ(Parse("s3://b", {{"AWS_DEFAULT_REGION", "x"}, {"AWS_REGION", "y"}})->region, "y");
+}
+
+ServerKind KindOf(const std::string& name, std::map<std::string, std::string> variables) {
+  variables.emplace("AWS_REGION", "eu-west-1");
+  HttpResponse response;
+  response.server = name;
+  return S3Answer::Read(*Parse("s3://b", variables), {.method = "HEAD"}, response).server_kind;
+}
+
+TEST(S3Answer, IsAmazonsOnlyByItsHostAndItsName) {
+  EXPECT_EQ(KindOf("AmazonS3", {}), ServerKind::kAmazon);
+  EXPECT_EQ(KindOf("AmazonS3", {{"AWS_REGION", "cn-north-1"}}), ServerKind::kAmazon);
+  EXPECT_EQ(KindOf("nginx", {}), ServerKind::kOther);
+  const auto kind_at = [](const std::string& host) {
+    return KindOf("AmazonS3", {{"AWS_ENDPOINT_URL", "https://" + host}});
+  };
+  for (const char* host : {"s3.amazonaws.com", "S3.eu-west-1.amazonaws.com:443",
+                           "s3-fips.dualstack.eu-west-1.amazonaws.com",
+                           "bucket.vpce-1a2b.s3.eu-west-1.vpce.amazonaws.com"}) {
+    EXPECT_EQ(kind_at(host), ServerKind::kAmazon) << host;
+  }
+  for (const char* host :
+       {"127.0.0.1:9000", "s3", "s3.amazonaws.com.example", "s3.notamazonaws.com",
+        "ec2-1-2-3-4.eu-west-1.compute.amazonaws.com", "s3-fake-1.eu-west-1.elb.amazonaws.com",
+        "s3-fake-1.elb.eu-west-1.amazonaws.com"}) {
+    EXPECT_EQ(kind_at(host), ServerKind::kOther) << host;
+  }
+}
+
+TEST(S3Answer, IsAmazonsByTheOperatorsWordUnlessItIsKnownForAnother) {
+  const std::map<std::string, std::string> said = {{"AWS_ENDPOINT_URL", "http://proxy"},
+                                                   {"VARVE_S3_IS_AMAZON", "yes"}};
+  EXPECT_EQ(KindOf("nginx", said), ServerKind::kAmazon);
+  EXPECT_EQ(KindOf("MinIO", said), ServerKind::kMinio);
+  EXPECT_EQ(KindOf("SeaweedFS 30GB 4.18", said), ServerKind::kSeaweedFs);
+}
+
+// The second create is refused, and so is followed by a probe and its delete.
+TEST(S3, EveryContentTypeThatIsSentIsSigned) {
+  std::promise<void> deleted;
+  std::once_flag once;
+  const MockS3 server([&](const MockS3::Request& request) {
+    if (request.method == "DELETE") std::call_once(once, [&] { deleted.set_value(); });
+    Response response{.server = "MinIO"};
+    if (request.body == "late") response.status = 412;
+    return response;
+  });
+  BlockingStore store = Connect();
+  EXPECT_TRUE(store.Create("a", "first").ok());
+  EXPECT_TRUE(store.Create("a", "late").Is(ErrorCode::kExists));
+  EXPECT_TRUE(store.Wait(store.async().Overwrite("b", Bytes("1"))).ok());
+  EXPECT_TRUE(store.Delete({"a", "b"}).ok());
+  deleted.get_future().wait();
+  for (MockS3::Request request : server.requests()) {
+    EXPECT_EQ(request.headers.contains("content-type"),
+              request.headers["authorization"].find("content-type;") != std::string::npos)
+        << request.method << ' ' << request.target;
+  }
 }
 
 TEST(S3, ARedirectNamesTheBucketsRegion) {
@@ -99,10 +160,13 @@ TEST(S3, ManyDeletesLeaveMostOfAmazonsRateToTheLog) {
 TEST(S3Settings, BadSettingsAreNamed) {
   EXPECT_THAT(Message(Parse("s3://")), HasSubstr("names no bucket"));
   EXPECT_THAT(Message(Parse("s3://b--usw2-az1--x-s3")), HasSubstr("directory bucket"));
-  const std::map<std::string, std::string> bad = {
-      {"AWS_SECRET_ACCESS_KEY", ""}, {"AWS_SESSION_TOKEN", "a\r\nb"},
-      {"AWS_REGION", "a/b"},         {"AWS_ENDPOINT_URL", "localhost:9000"},
-      {"VARVE_S3_SYNCS", "maybe"},   {"VARVE_S3_ADDRESSING", "both"}};
+  const std::map<std::string, std::string> bad = {{"AWS_SECRET_ACCESS_KEY", ""},
+                                                  {"AWS_SESSION_TOKEN", "a\r\nb"},
+                                                  {"AWS_REGION", "a/b"},
+                                                  {"AWS_ENDPOINT_URL", "localhost:9000"},
+                                                  {"VARVE_S3_SYNCS", "maybe"},
+                                                  {"VARVE_S3_ADDRESSING", "both"},
+                                                  {"VARVE_S3_IS_AMAZON", "perhaps"}};
   for (const auto& [name, value] : bad) {
     EXPECT_THAT(Message(Parse("s3://b", {{name, value}})), HasSubstr(name));
   }
@@ -208,6 +272,7 @@ TEST(S3, AVersionOfMiniosIsNoLatch) {
            {"Another", "3f1c9a527d0e4b6a9c115e2f8a7b4d60", "OK"},
            {"AmazonS3", kUuid, "OK"}}) {
     const MockS3 server(Script{{.server = name, .headers = {{"x-amz-version-id", version}}}});
+    const Variable is_amazon("VARVE_S3_IS_AMAZON", name == "AmazonS3" ? "yes" : "no");
     BlockingStore store = Connect();
     EXPECT_THAT(Message(store.Wait(store.async().Overwrite("a", Bytes("1")))), HasSubstr(outcome));
     EXPECT_THAT(Message(store.Get("a", {.changes = true})), HasSubstr(outcome));
@@ -388,6 +453,7 @@ TEST(S3, FullServerThatMayBeMinioNeverVouchesForOwnBytesButStillTellsOfOthers) {
       response.server = name;
       return response;
     });
+    const Variable is_amazon("VARVE_S3_IS_AMAZON", "no");
     EXPECT_TRUE(Connect().Create("a", "ours", Lane::kLog).Is(ErrorCode::kFull));
     EXPECT_TRUE(Connect().Create("a", "theirs", Lane::kLog).Is(ErrorCode::kExists));
   }

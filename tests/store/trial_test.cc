@@ -42,8 +42,10 @@ class Trial : public testing::Test {
       if (request.target.find("list-type") != std::string::npos) return Listing();
       if (request.target.starts_with("/minio/")) return Response{404};
       if (request.target.ends_with("?lifecycle=")) return rules_;
+      if (request.target.ends_with("?versioning=")) return versioning_;
       if (request.method == "GET") return Response{200, objects_.at(key)};
       if (request.method == "HEAD") return Response{objects_.contains(key) ? head_status_ : 404};
+      if (request.method == "DELETE") return Response{204};
       if (request.method == "POST") {
         deletes_ += request.body;
         std::erase_if(objects_, [&](const auto& object) {
@@ -52,7 +54,7 @@ class Trial : public testing::Test {
         return Response{};
       }
       Response response = judge(request, objects_.contains(key));
-      if (response.status == 200) objects_[key] = request.body;
+      if (response.status == 200 && !request.body.empty()) objects_[key] = request.body;
       return response;
     };
     const MockS3 server([&](const Request& request) {
@@ -61,6 +63,7 @@ class Trial : public testing::Test {
       return response;
     });
     const Variable syncs("VARVE_S3_SYNCS", said_to_sync_);
+    const Variable is_amazon("VARVE_S3_IS_AMAZON", name_ == "AmazonS3" ? said_to_be_amazons_ : "");
     return Message(BlockingStore({.url = "s3://bucket"}).TryOut());
   }
 
@@ -71,9 +74,11 @@ class Trial : public testing::Test {
 
   std::map<std::string, std::string> objects_;
   Response rules_ = Response::Failure(403, "AccessDenied");
+  Response versioning_ = Response::Failure(403, "AccessDenied");
   std::string deletes_;
   int head_status_ = 200;  // For an object that exists.
   std::string said_to_sync_;
+  std::string said_to_be_amazons_ = "yes";
   std::string name_ = "AmazonS3";
 };
 
@@ -177,6 +182,28 @@ TEST_F(Trial, RefusesServersThatItDoesNotKnow) {
     name_ = name;
     EXPECT_THAT(Verdict(), AllOf(HasSubstr("Amazon S3"), HasSubstr("VARVE_S3_SYNCS=yes")));
   }
+}
+
+TEST_F(Trial, RefusesAServerThatOnlyCallsItselfAmazons) {
+  said_to_be_amazons_ = "";
+  EXPECT_THAT(Verdict(), AllOf(HasSubstr("VARVE_S3_IS_AMAZON"), HasSubstr("VARVE_S3_SYNCS=yes")));
+}
+
+TEST_F(Trial, RefusesVersionsThatAnUnknownServerKeepsButDoesNotName) {
+  const auto naming_versions = [](const Request&, bool exists) {
+    Response response = Honestly(exists);
+    response.headers["x-amz-version-id"] = "1";
+    return response;
+  };
+  said_to_sync_ = "yes";
+  name_ = "nginx";
+  EXPECT_EQ(Verdict(), "OK");
+  versioning_ = {200,
+                 "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"};
+  EXPECT_THAT(Verdict(), HasSubstr("Suspend its versioning"));
+  EXPECT_EQ(Verdict(naming_versions), "OK");
+  name_ = "AmazonS3";
+  EXPECT_EQ(Verdict(), "OK");
 }
 
 TEST_F(Trial, OutlastsConflictsThatS3AsksItToRetry) {

@@ -27,7 +27,7 @@ bool AsksToSlowDown(const S3Answer& answer) {
 // way through an upload, it may pass on the system's words in a 500.
 bool IsFull(const S3Answer& answer) {
   return answer.http.status == 507 || answer.drives_lack_room ||
-         (MayBeMinio(answer.server_kind()) &&
+         (MayBeMinio(answer.server_kind) &&
           absl::StrContains(answer.message, "no space left on device")) ||
          IsOneOf(answer.code, {"XMinioAdminBucketQuotaExceeded", "QuotaExceeded"});
 }
@@ -93,13 +93,28 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
   return "the store failed";
 }
 
+// Amazon's is trusted the most, so a sign of another server outranks the operator's word.
+ServerKind KindOf(const HttpResponse& http, const S3Settings& settings) {
+  // A proxy that replaces MinIO's name usually passes its own headers.
+  if (http.server.starts_with("MinIO") || !http.error_code.empty()) return ServerKind::kMinio;
+  if (http.server.starts_with("SeaweedFS")) return ServerKind::kSeaweedFs;
+  const bool is_amazons =
+      settings.said_to_be_amazons || (settings.host_is_amazons && http.server == "AmazonS3");
+  return is_amazons ? ServerKind::kAmazon : ServerKind::kOther;
+}
+
 }  // namespace
 
-S3Answer S3Answer::Read(const S3Request& request, Result<HttpResponse> response) {
+S3Answer S3Answer::Read(const S3Settings& settings, const S3Request& request,
+                        Result<HttpResponse> response) {
   if (!response.ok()) return {.message = response.error().message};
   S3Answer answer{.http = *std::move(response)};
-  // A key need not be allowed these, so their errors are no refusal of it.
-  if (!request.server_path.empty() || request.query.contains("lifecycle")) return answer;
+  answer.server_kind = KindOf(answer.http, settings);
+  // A key that may not ask these can still read and write, so their errors are no refusal of it.
+  if (!request.server_path.empty() || request.query.contains("lifecycle") ||
+      request.query.contains("versioning")) {
+    return answer;
+  }
   if (request.method == "HEAD") {
     answer.code = answer.http.error_code;
     return answer;
@@ -133,11 +148,11 @@ bool S3Answer::passing() const {
 }
 
 bool S3Answer::may_mean_full() const {
-  return MayBeMinio(server_kind()) && IsOneOf(code, {"SlowDownWrite", "IncompleteBody"});
+  return MayBeMinio(server_kind) && IsOneOf(code, {"SlowDownWrite", "IncompleteBody"});
 }
 
 bool S3Answer::may_mean_lost_directory() const {
-  return MayBeMinio(server_kind()) && code == "AccessDenied";
+  return MayBeMinio(server_kind) && code == "AccessDenied";
 }
 
 bool S3Answer::throttled() const { return http.status == 503 || AsksToSlowDown(*this); }
@@ -154,16 +169,9 @@ Refusal S3Answer::refusal() const {
   return BucketIsMissing(code) ? Refusal::kBucket : Refusal::kNone;
 }
 
-ServerKind S3Answer::server_kind() const {
-  if (http.server == "AmazonS3") return ServerKind::kAmazon;
-  // A proxy that replaces its name usually passes its own headers.
-  if (http.server.starts_with("MinIO") || !http.error_code.empty()) return ServerKind::kMinio;
-  return http.server.starts_with("SeaweedFS") ? ServerKind::kSeaweedFs : ServerKind::kOther;
-}
-
 // A proxy may hide MinIO's name, but not that its versions are UUIDs.
 bool S3Answer::names_minio_version() const {
-  return MayBeMinio(server_kind()) && http.version.size() == 36 &&
+  return MayBeMinio(server_kind) && http.version.size() == 36 &&
          std::ranges::count(http.version, '-') == 4;
 }
 

@@ -7,7 +7,7 @@
 
 namespace varve {
 
-// The servers whose ways matter, as their `Server` header names them.
+// The servers whose ways matter.
 enum class ServerKind : uint8_t { kOther, kAmazon, kSeaweedFs, kMinio };
 
 // A proxy may hide MinIO's name, so a server that is not known is treated with the same care.
@@ -17,7 +17,8 @@ inline bool MayBeMinio(ServerKind kind) {
 
 // What came of one attempt at an S3 request.
 struct S3Answer {
-  static S3Answer Read(const S3Request& request, Result<HttpResponse> response);
+  static S3Answer Read(const S3Settings& settings, const S3Request& request,
+                       Result<HttpResponse> response);
 
   bool ok() const { return http.status / 100 == 2 && code.empty(); }
   // Whether sending the same request again may go better.
@@ -32,7 +33,6 @@ struct S3Answer {
   // Whether the connection that it came on is of no more use.
   bool spoils_connection() const;
   Refusal refusal() const;
-  ServerKind server_kind() const;
   // Whether it is about one of several versions that MinIO keeps of an object. While drives are
   // away, MinIO gives an older one in place of the newest.
   bool names_minio_version() const;
@@ -42,6 +42,7 @@ struct S3Answer {
   HttpResponse http;  // Its status is zero if no response came.
   std::string code;   // S3's name for the error, such as "NoSuchKey".
   std::string message;
+  ServerKind server_kind = ServerKind::kOther;
   bool resent = false;            // Another copy of the request may have taken effect.
   bool drives_lack_room = false;  // It may mean a full store, and MinIO's list of drives agrees.
 };

@@ -86,7 +86,7 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
       answer.drives_lack_room = co_await AskWhetherDrivesLackRoom();
     }
     failing_ = answer.passing();
-    if (answer.server_kind() != ServerKind::kOther) server_kind_ = answer.server_kind();
+    if (answer.server_kind != ServerKind::kOther) server_kind_ = answer.server_kind;
     expiry_.Note(request.key, answer.http.expiration, Now());
     if (answer.throttled() && attempt == 1 && options_.yields) window_.RecordThrottled(Now());
     // A paced upload is slow on purpose, so its first attempt does not count against the deadline.
@@ -147,7 +147,8 @@ Task<> S3Channel::SendCopy(const S3Request& request, Race& race) {
   ++race.running;
   const absl::Cleanup ended = [&race] { --race.running; };
   S3Answer answer = S3Answer::Read(
-      request, co_await loop_.Send(Sign(settings_, request, loop_.WallTime() + clock_error_)));
+      settings_, request,
+      co_await loop_.Send(Sign(settings_, request, loop_.WallTime() + clock_error_)));
   if (answer.spoils_connection()) loop_.DropConnections();
   if (race.running == 1 || !answer.passing()) race.winner.Set(std::move(answer));
 }

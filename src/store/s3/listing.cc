@@ -51,7 +51,7 @@ Task<Result<std::vector<ObjectInfo>>> ListObjects(S3Channel& channel, std::strin
   while (true) {
     const S3Answer answer = co_await channel.Call(request);
     if (!answer.ok()) co_return answer.Explain(settings, request);
-    if (settings.prefix.starts_with('/') && answer.server_kind() == ServerKind::kMinio) {
+    if (settings.prefix.starts_with('/') && answer.server_kind == ServerKind::kMinio) {
       co_return MakeError(ErrorCode::kInvalid,
                           "MinIO lists nothing under a prefix that starts with a slash: give "
                           "s3://{}{}, which holds the same objects",

@@ -12,6 +12,7 @@
 #include "store/open_store.h"
 #include "store/s3/channel.h"
 #include "store/s3/listing.h"
+#include "store/s3/probe.h"
 #include "store/s3/server_check.h"
 #include "store/s3/upload_rate.h"
 #include "store/upload_turns.h"
@@ -86,22 +87,11 @@ Task<Result<bool>> HeadObject(S3Channel& channel, std::string name) {
   co_return Error{ErrorCode::kUnavailable, answer.Explain(channel.settings(), request).message};
 }
 
-Task<> DeleteKey(S3Channel& channel, std::string key) {
-  const S3Request request{.method = "DELETE", .key = std::move(key)};
-  co_await channel.Call(request);
-}
-
 // MinIO shows an object before it has synced, if the connection of its create is lost. But each of
 // its syncs covers the whole disk, so the answer to any later create shows that it is durable.
 Task<Status> AwaitSync(S3Channel& channel) {
-  Executor& executor = Executor::Current();
-  const S3Request request{.method = "PUT",
-                          .key = fmt::format("{}{}{:016x}", channel.settings().prefix, kProbePrefix,
-                                             executor.Random())};
-  const S3Answer answer = co_await channel.Call(request);
-  executor.tasks().Spawn(DeleteKey(channel, request.key));
-  if (answer.ok()) co_return kOk;
-  co_return answer.Explain(channel.settings(), request);
+  CO_RETURN_IF_ERROR(co_await WriteProbe(channel));
+  co_return kOk;
 }
 
 // As in S3Request.
@@ -112,14 +102,13 @@ struct PutOptions {
 };
 
 Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, PutOptions options) {
-  const S3Request request{
-      .method = "PUT",
-      .key = channel.settings().prefix + name,
-      .headers = {{"if-none-match", "*"}, {"content-type", "application/octet-stream"}},
-      .body = bytes,
-      .body_hash = std::move(options.body_hash),
-      .pace = std::move(options.pace),
-      .once = options.once};
+  const S3Request request{.method = "PUT",
+                          .key = channel.settings().prefix + name,
+                          .headers = {{"if-none-match", "*"}},
+                          .body = bytes,
+                          .body_hash = std::move(options.body_hash),
+                          .pace = std::move(options.pace),
+                          .once = options.once};
   const S3Answer answer = co_await channel.Call(request);
   if (answer.ok()) co_return kOk;
   // Older MinIO says 304 when the bytes are the same.
@@ -128,7 +117,7 @@ Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, PutOpt
   }
   // The caller may find its own bytes there, and rely on them. A trial's are of no value.
   Status synced = kOk;
-  if (MayBeMinio(answer.server_kind()) && !name.starts_with(kProbePrefix)) {
+  if (MayBeMinio(answer.server_kind) && !name.starts_with(kProbePrefix)) {
     synced = co_await AwaitSync(channel);
     if (!synced.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(synced);
   }
@@ -143,10 +132,8 @@ Task<Status> PutObject(S3Channel& channel, std::string name, Bytes bytes, PutOpt
 }
 
 Task<Result<Copies>> OverwriteObject(S3Channel& channel, std::string name, Bytes bytes) {
-  const S3Request request{.method = "PUT",
-                          .key = channel.settings().prefix + name,
-                          .headers = {{"content-type", "application/octet-stream"}},
-                          .body = std::move(bytes)};
+  const S3Request request{
+      .method = "PUT", .key = channel.settings().prefix + name, .body = std::move(bytes)};
   const S3Answer answer = co_await channel.Call(request);
   if (!answer.ok()) co_return answer.Explain(channel.settings(), request);
   CO_RETURN_IF_ERROR(CheckUnversioned(channel, answer));
@@ -180,7 +167,7 @@ Task<Status> DeleteObjects(S3Channel& channel, std::vector<std::string> names) {
         .body = Bytes(xml.str())};
     const S3Answer answer = co_await channel.Call(request);
     // Amazon counts each key against 3,500 writes a second, which the log needs a share of.
-    if (next < names.size() && answer.server_kind() == ServerKind::kAmazon) co_await Sleep(1s);
+    if (next < names.size() && answer.server_kind == ServerKind::kAmazon) co_await Sleep(1s);
     if (answer.ok()) continue;
     deleted = answer.Explain(channel.settings(), request);
     if (answer.http.status != 200) break;  // In a 200, only some of the keys have failed.

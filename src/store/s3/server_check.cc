@@ -11,12 +11,14 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
+#include <pugixml.hpp>
 
 #include "base/async.h"
 #include "store/object_id.h"
 #include "store/open_store.h"
 #include "store/power_cut.h"
 #include "store/s3/listing.h"
+#include "store/s3/probe.h"
 
 namespace varve {
 namespace {
@@ -166,7 +168,45 @@ Result<DriveReport> ReportUnlisted(ServerKind kind, const S3Answer& health, cons
                        : "Allow the key admin:StorageInfo, and let any proxy pass /minio/");
 }
 
-Task<Status> CheckDrives(S3Channel& channel, ServerKind kind) {
+// Whether the bucket says that it keeps versions. Only a MinIO has to say.
+Task<Result<bool>> AskVersioning(S3Channel& channel, bool is_minio) {
+  const S3Request request{.method = "GET", .query = {{"versioning", ""}}};
+  const S3Answer answer = co_await channel.Call(request);
+  if (answer.passing()) co_return answer.Explain(channel.settings(), request);
+  pugi::xml_document document;
+  document.load_buffer(answer.http.body.data(), answer.http.body.size());
+  const pugi::xml_node setting = document.child("VersioningConfiguration");
+  if (!setting.empty() || !is_minio) {
+    co_return std::string_view(setting.child_value("Status")) == "Enabled";
+  }
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "MinIO does not say whether the bucket {} keeps versions, which would lose "
+                      "acknowledged writes. Allow the key s3:GetBucketVersioning, and let any "
+                      "proxy pass ?versioning",
+                      channel.settings().bucket);
+}
+
+// While drives are away, MinIO gives an object's old version for its newest. A latch guards itself
+// by failing when an answer names a version. So a bucket must not keep versions without naming
+// them.
+Task<Status> CheckVersionsAreNamed(S3Channel& channel, bool is_minio) {
+  CO_ASSIGN_OR_RETURN(const bool versioned, co_await AskVersioning(channel, is_minio));
+  if (!versioned) co_return kOk;
+  CO_ASSIGN_OR_RETURN(const std::string version, co_await WriteProbe(channel));
+  if (!version.empty()) co_return kOk;
+  CO_ASSIGN_OR_RETURN(const bool still_versioned, co_await AskVersioning(channel, is_minio));
+  if (!still_versioned) co_return kOk;
+  co_return MakeError(
+      ErrorCode::kInvalid,
+      "the bucket {0} keeps versions, but its answers name none, as when a proxy "
+      "drops x-amz-version-id. On MinIO that loses acknowledged writes. Suspend its "
+      "versioning, as with `mc version suspend ALIAS/{0}`, and let any proxy pass "
+      "that header",
+      channel.settings().bucket);
+}
+
+// For a server that is MinIO, or may be.
+Task<Status> CheckMinio(S3Channel& channel, ServerKind kind) {
   const S3Answer health = co_await AskMinio(channel, "health/cluster");
   const int to_write = health.http.quorum;
   CO_RETURN_IF_ERROR(co_await CheckQuorums(channel, to_write));
@@ -181,6 +221,7 @@ Task<Status> CheckDrives(S3Channel& channel, ServerKind kind) {
   CO_RETURN_IF_ERROR(CheckSets(drives));
   CO_RETURN_IF_ERROR(CheckPools(storage));
   if (to_write == 0) CO_RETURN_IF_ERROR(co_await CheckParity(channel, storage));
+  CO_RETURN_IF_ERROR(co_await CheckVersionsAreNamed(channel, is_minio));
   const int64_t away = CountAway(drives);
   if (away > 0) co_return co_await CheckStoreIsNotEmpty(channel, away);
   // Only now, since the answer would wait 10 s for a server that is away.
@@ -203,7 +244,8 @@ Status CheckSyncs(const S3Settings& settings, ServerKind kind) {
       "MINIO_FS_OSYNC=on, and then set "
       "VARVE_S3_SYNCS=yes for Varve",
       minio ? "this kind of store by default answers"
-            : "this store does not say that it is Amazon S3, and may answer",
+            : "this store is not known to be Amazon S3 (behind a proxy, say so with "
+              "VARVE_S3_IS_AMAZON=yes), and may answer",
       minio ? "Run MinIO"
             : "Make sure that it syncs every write, which SeaweedFS never does, and MinIO only");
 }
@@ -248,7 +290,7 @@ Task<Status> CheckServerOf(S3Channel& channel, ServerKind kind) {
   // A look that fails shows no rule, and the next trial looks again.
   for (const Future<Status>& look : looks) std::ignore = co_await look;
   // The looks have corrected the channel's clock, which MinIO's own API cannot.
-  if (MayBeMinio(kind)) CO_RETURN_IF_ERROR(co_await CheckDrives(channel, kind));
+  if (MayBeMinio(kind)) CO_RETURN_IF_ERROR(co_await CheckMinio(channel, kind));
   co_return channel.expiry().Check(Now());
 }
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cctype>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 
 namespace varve {
 namespace {
@@ -62,7 +64,7 @@ Status ParseCredentials(const S3Settings::Environment& environment, S3Settings& 
                    Quoted(settings.region));
 }
 
-std::string AmazonsEndpoint(std::string_view region) {
+std::string_view AmazonsDomain(std::string_view region) {
   std::string_view domain = "amazonaws.com";
   for (const auto& [start, own] : {std::pair{"cn-", "amazonaws.com.cn"},
                                    {"eusc-", "amazonaws.eu"},
@@ -72,7 +74,28 @@ std::string AmazonsEndpoint(std::string_view region) {
                                    {"eu-isoe-", "cloud.adc-e.uk"}}) {
     if (region.starts_with(start)) domain = own;
   }
-  return fmt::format("https://s3.{}.{}", region, domain);
+  return domain;
+}
+
+// Such as s3.REGION, s3-fips.dualstack.REGION or bucket.ID.s3.REGION.vpce, in Amazon's domain. Its
+// customers' machines and balancers have names in that domain too.
+bool IsAmazonsS3(const std::string& host, const std::string& region) {
+  const std::string name = absl::AsciiStrToLower(host.substr(0, host.find(':')));
+  absl::string_view rest = name;
+  const auto take = [&rest](std::string_view labels) {
+    return absl::ConsumeSuffix(&rest, fmt::format(".{}", labels));
+  };
+  if (!take(AmazonsDomain(region))) return false;
+  for (const char* optional : {"vpce", region.c_str(), "dualstack"}) take(optional);
+  const absl::string_view service = rest.substr(rest.rfind('.') + 1);
+  return service == "s3" || absl::StartsWith(service, "s3-");
+}
+
+Result<bool> ParseYesOrNo(const S3Settings::Environment& environment, const char* name) {
+  const std::string word = environment(name);
+  bool yes = false;
+  if (word.empty() || absl::SimpleAtob(word, &yes)) return yes;
+  return MakeError(ErrorCode::kInvalid, "{} is {}, not yes or no", name, Quoted(word));
 }
 
 Status ParseEndpoint(std::string_view endpoint, S3Settings& settings) {
@@ -97,10 +120,8 @@ Result<S3Settings> S3Settings::Parse(std::string_view url, const Environment& en
   RETURN_IF_ERROR(ParseBucket(url, settings));
   RETURN_IF_ERROR(ParseCredentials(environment, settings));
 
-  const std::string syncs = environment("VARVE_S3_SYNCS");
-  if (!syncs.empty() && !absl::SimpleAtob(syncs, &settings.server_syncs)) {
-    return MakeError(ErrorCode::kInvalid, "VARVE_S3_SYNCS is {}, not yes or no", Quoted(syncs));
-  }
+  ASSIGN_OR_RETURN(settings.server_syncs, ParseYesOrNo(environment, "VARVE_S3_SYNCS"));
+  ASSIGN_OR_RETURN(settings.said_to_be_amazons, ParseYesOrNo(environment, "VARVE_S3_IS_AMAZON"));
 
   std::string endpoint = environment("AWS_ENDPOINT_URL");
   std::string addressing = environment("VARVE_S3_ADDRESSING");
@@ -109,10 +130,13 @@ Result<S3Settings> S3Settings::Parse(std::string_view url, const Environment& en
     const bool dotted = settings.bucket.find('.') != std::string::npos;
     addressing = endpoint.empty() && !dotted ? "virtual" : "path";
   }
-  if (endpoint.empty()) endpoint = AmazonsEndpoint(settings.region);
+  if (endpoint.empty()) {
+    endpoint = fmt::format("https://s3.{}.{}", settings.region, AmazonsDomain(settings.region));
+  }
   RETURN_IF_ERROR(ParseEndpoint(endpoint, settings));
 
   settings.server_host = settings.host;
+  settings.host_is_amazons = IsAmazonsS3(settings.host, settings.region);
   if (addressing == "virtual") {
     settings.host = settings.bucket + '.' + settings.host;
   } else if (addressing == "path") {

@@ -26,6 +26,10 @@ struct S3Settings {
   std::string ca_file;      // Empty for the system's.
   // The operator's word that the server has an object on its disks before it answers.
   bool server_syncs = false;
+  // Servers that imitate Amazon's S3 take its name too, so that counts only at one of its hosts.
+  bool host_is_amazons = false;
+  // The operator's word that the server is Amazon's, whatever its host and name, as behind a proxy.
+  bool said_to_be_amazons = false;
 
   std::string region;
   std::string access_key;

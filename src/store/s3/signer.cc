@@ -69,6 +69,10 @@ HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp
   const std::string& host = request.server_path.empty() ? settings.host : settings.server_host;
   std::map<std::string, std::string> headers = request.headers;
   headers.insert({{"host", host}, {"x-amz-content-sha256", body_hash}, {"x-amz-date", time}});
+  // libcurl would otherwise add a type of its own, and strict servers refuse one that is unsigned.
+  if (request.method != "GET" && request.method != "HEAD") {
+    headers.emplace("content-type", "application/octet-stream");
+  }
   if (!settings.session_token.empty()) headers["x-amz-security-token"] = settings.session_token;
 
   std::string path = settings.bucket_path;

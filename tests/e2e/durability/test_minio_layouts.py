@@ -23,9 +23,9 @@ def complaint(**variables):
     return varve("init", "--store", store, check=False, env=os.environ | variables).stderr
 
 
-def key_allowed(*admin_actions):
+def key_allowed(*admin_actions, s3_actions=("s3:*",)):
     """The variables of a new key for the buckets, or None while MinIO is starting."""
-    allowed = [{"Effect": "Allow", "Action": "s3:*", "Resource": "arn:aws:s3:::*"}]
+    allowed = [{"Effect": "Allow", "Action": s3_actions, "Resource": "arn:aws:s3:::*"}]
     allowed += [{"Effect": "Allow", "Action": action} for action in admin_actions]
     policy = json.dumps({"Version": "2012-10-17", "Statement": allowed})
     root = "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format_map(os.environ)
@@ -50,6 +50,13 @@ def test_several_drives_need_a_key_that_may_list_them(tmp_path):
         # MinIO gives its quorums only once it has read its settings.
         wait_until(lambda: "admin:StorageInfo" in complaint(**key), "a refusal")
         assert complaint(**key_allowed("admin:StorageInfo")) == ""
+
+
+def test_minio_needs_a_key_that_may_ask_about_versioning(minio):
+    least = ["s3:GetObject", "s3:PutObject", "s3:DeleteObject", "s3:ListBucket"]
+    key = wait_until(lambda: key_allowed(s3_actions=least), "a key")
+    assert "s3:GetBucketVersioning" in complaint(**key)
+    assert complaint(**key_allowed(s3_actions=[*least, "s3:GetBucketVersioning"])) == ""
 
 
 def test_one_drive_needs_no_such_key(minio):

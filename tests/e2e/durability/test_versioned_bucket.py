@@ -9,11 +9,13 @@ import time
 import pytest
 from durability.test_drives_in_turn import NOTICE_SECONDS, STORE, answer, pool  # noqa: F401
 from durability.test_expiry_rules import configure
-from harness import varve, wait_until
+from harness import PATIENCE, varve, wait_until
 from minio_server import BUCKET
 from release_data import Release, rows_at, upload
+from s3_proxy import running_proxy
 
 ADVICE = "Suspend its versioning"
+TRIAL_SECONDS = 30
 
 
 def set_versioning(status):
@@ -33,6 +35,26 @@ def test_no_store_is_made_until_versioning_is_suspended():
     assert (result.returncode, ADVICE in result.stderr) == (1, True), result
     set_versioning("Suspended")
     varve(*init)
+
+
+def test_versioning_is_refused_behind_a_proxy_that_drops_the_versions():
+    init = ("init", "--store", f"s3://{BUCKET}/new")
+    set_versioning("Enabled")
+    with running_proxy():
+        result = varve(*init, check=False)
+    assert (result.returncode, ADVICE in result.stderr) == (2, True), result
+    set_versioning("Suspended")
+    with running_proxy():
+        varve(*init)
+
+
+def test_a_leader_behind_such_a_proxy_stops_at_its_next_trial(start_cluster):
+    with running_proxy() as proxy:
+        node = start_cluster(1, store=STORE).leader()
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("AWS_ENDPOINT_URL", proxy.direct["AWS_ENDPOINT_URL"])
+            set_versioning("Enabled")
+        assert (node.wait_for_exit(TRIAL_SECONDS + PATIENCE), ADVICE in node.log()) == (2, True)
 
 
 def test_a_node_upgrades_a_store_that_had_versioning_and_tells_of_that(start_cluster, tmp_path):
