@@ -1,6 +1,6 @@
 # A node on a copy of the store joined the original cluster
 
-State: fixed, but for the copies that are listed below
+State: fixed, but for an image of a disk. The other copies that are listed below [were refused later](stopped-copy-forks.md).
 
 Cost: peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it; a disk that moves to another machine after a crash needs `takeover --store-has-moved`
 

@@ -226,8 +226,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   const auto find_place = [this] {
     return FindPlace(*store_, options_.store.url, std::string(kIdentityName));
   };
-  CO_ASSIGN_OR_RETURN(const auto place,
-                      co_await OutwaitMisses<std::optional<StorePlace>>(*store_, find_place));
+  CO_ASSIGN_OR_RETURN(const auto place, co_await OutwaitMisses<StorePlace>(*store_, find_place));
   const Storage storage{.store = &*owned_store_,
                         .cache = cache_.get(),
                         .cluster = identity.id,

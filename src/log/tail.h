@@ -24,7 +24,10 @@ struct Tail {
     last_claim = std::max(last_claim, number);
     last_start = number;
     lease.OnRecord(record, now);
-    if (record.start() != nullptr) return;
+    if (const auto* start = record.start()) {
+      if (start->leadership.name.empty()) last_takeover = number;
+      return;
+    }
     last_writer = number;
     handover = record.handover;
   }
@@ -54,6 +57,7 @@ struct Tail {
   int64_t last_writer = 0;
   int64_t last_start = 0;
   int64_t last_claim = 0;
+  int64_t last_takeover = 0;  // `varve takeover` starts an epoch that names no leader.
   std::optional<Successor> handover;
   Lease lease;
 };

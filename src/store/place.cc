@@ -63,16 +63,17 @@ Result<std::string> ReadBootId() {
   return boot;
 }
 
-Task<Result<std::optional<StorePlace>>> FindPlace(Store& store, std::string url,
-                                                  std::string object) {
-  if (const auto directory = DirectoryOf(url)) {
-    CO_ASSIGN_OR_RETURN(const StorePlace place, PlaceOfFile(*directory / object));
-    co_return place;
-  }
+Task<Result<StorePlace>> FindPlace(Store& store, std::string url, std::string object) {
+  if (const auto directory = DirectoryOf(url)) co_return PlaceOfFile(*directory / object);
   CO_ASSIGN_OR_RETURN(const S3Settings settings, S3Settings::Parse(url, Variable));
   const NameRange range(object.substr(0, object.size() - 1), object);
   CO_ASSIGN_OR_RETURN(const auto listed, co_await store.List("", range, Lane::kClient));
-  if (listed.empty() || listed.back().name != object) co_return std::nullopt;
+  if (listed.empty() || listed.back().name != object) {
+    co_return MakeError(ErrorCode::kNotFound,
+                        "the store does not list its object `{}`, as when a drive is away, so this "
+                        "node cannot tell it from a copy",
+                        object);
+  }
   const uint64_t key = Checksum(settings.bucket + "/" + settings.prefix);
   const Timestamp date = listed.back().modified.value_or(Timestamp{});
   co_return StorePlace{Checksum(settings.host, key), Checksum(std::to_string(date.value), key)};

@@ -37,8 +37,7 @@ std::optional<StoreHost> FindHost(const std::string& url);
 // What the kernel has drawn at its start.
 Result<std::string> ReadBootId();
 
-// `object` is one that is never written again. Unset if the store does not show it.
-Task<Result<std::optional<StorePlace>>> FindPlace(Store& store, std::string url,
-                                                  std::string object);
+// `object` is one that is never written again. Fails with kNotFound if the store does not list it.
+Task<Result<StorePlace>> FindPlace(Store& store, std::string url, std::string object);
 
 }  // namespace varve

@@ -125,9 +125,7 @@ bool Follower::MayBeOnACopy() const {
   const ClusterState& state = *node_.replica.view().state;
   const std::optional<Residence>& last = state.residence;
   const Storage& own = node_.shared.environment.storage;
-  const Tail& tail = tailer_.tail();
-  if (node_.shares_store || !last || last->epoch != tail.last_writer) return false;
-  if (tail.handover) return false;
+  if (node_.shares_store || !last || tailer_.tail().last_takeover > last->epoch) return false;
   return (own.place && own.place->IsApartFrom(last->place)) ||
          (own.host && state.host && own.host->IsApartFrom(*state.host));
 }
@@ -142,9 +140,9 @@ void Follower::RefuseOtherStore() {
   node_.retiring = true;
   node_.shared.environment.on_fatal(MakeError(
       ErrorCode::kInvalid,
-      "the leader at {} uses another store, and one of the two is a copy. Give all nodes the same "
-      "--store, and stop them all before you move it. To clone a cluster, use `varve backup` and "
-      "`varve restore`. If the other store is given up for good, run `varve takeover "
+      "the last leader, at {}, uses another store, and one of the two is a copy. Give all nodes "
+      "the same --store. To clone a cluster, use `varve backup` and `varve restore`. If you have "
+      "moved the store, and no node will use the old one again, run `varve takeover "
       "--store-has-moved` on this one",
       view.leadership->peer_address));
 }

@@ -31,7 +31,7 @@ class Follower : public Role {
   // Dials a new leader, and notes whose turn it is.
   void NoteLeadership();
   void NoteEndOfLog();
-  // The log's last writer never handed over, and had its store in another place.
+  // The last leader to log its store's place had it elsewhere, and no takeover has followed.
   bool MayBeOnACopy() const;
   // Stops the node if its leader has turned out to use another store (O5).
   void RefuseOtherStore();

@@ -166,15 +166,69 @@ def expect_one_cluster(nodes):
         raise ForkError
 
 
-@pytest.mark.xfail(raises=ForkError, reason="the copy looks like a store that has moved")
 def test_a_stopped_cluster_and_its_copy_do_not_both_take_writes(start_cluster, store, tmp_path):
     cluster = start_cluster(nodes=1, store=store)
     original = cluster.leader()
+    original.call("SET", "k", "real")
     original.stop()
     shutil.copytree(store, tmp_path / "copy")
-    cluster.add_node(store=tmp_path / "copy")
+    staging = cluster.add_node(wait=False, store=tmp_path / "copy")
+    expect_exit(staging, "--store-has-moved")
+    assert "claimed" not in staging.log()
     original.start()
-    expect_one_cluster(cluster.nodes)
+    assert original.call("GET", "k") == b"real"
+
+
+def cut_back_to_first_record(node, store):
+    """Lets the node lead once more, and then leaves only its epoch's first record in the store."""
+    before = shutil.copytree(store, store.with_name("before"))
+    old_epochs = {path.name for path in store.glob("log/*")}
+    node.options["store_delay"] = "100ms"  # It is then far from collecting that record.
+    node.start(wait=False)
+    records = wait_until(
+        lambda: [path for path in store.glob("log/*/*") if path.parent.name not in old_epochs]
+    )
+    node.kill()
+    kept = {min(records), *store.glob("epochs/*")}
+    for path in contents(store) - kept:
+        if not (before / path.relative_to(store)).exists():
+            path.unlink()
+    for path in contents(before):
+        if not (place := store / path.relative_to(before)).exists():
+            place.parent.mkdir(exist_ok=True)
+            shutil.copy(path, place)
+
+
+def test_node_on_a_copy_from_just_after_an_election_does_not_lead(start_cluster, store, tmp_path):
+    cluster = start_cluster(nodes=1, store=store)
+    cluster.leader().call("CHECKPOINT")
+    cluster.leader().kill()
+    cut_back_to_first_record(cluster.nodes[0], store)
+    shutil.copytree(store, tmp_path / "copy")
+    expect_exit(cluster.add_node(wait=False, store=tmp_path / "copy"), "--store-has-moved")
+    original = cluster.add_node()
+    wait_until(lambda: original.call("SET", "k", "real"))
+
+
+def test_a_move_outlasts_the_death_of_the_first_leader_after_it(start_cluster, store, tmp_path):
+    node = start_cluster(nodes=1, store=store).leader()
+    node.call("SET", "k", "real")
+    node.stop()
+    moved = shutil.copytree(store, tmp_path / "moved")
+    varve("takeover", "--store-has-moved", "--store", moved)
+    node.options["store"] = moved
+    cut_back_to_first_record(node, moved)
+    assert start_cluster(nodes=3, store=moved).leader().call("GET", "k") == b"real"
+
+
+def test_node_waits_until_the_store_shows_its_place(start_cluster, proxy, proxied_store):
+    empty_listing = 200, b"<ListBucketResult/>"
+    proxy.intercept = lambda _, path: empty_listing if "cluste&" in f"{path}&" else None
+    node = start_cluster(nodes=0, store=proxied_store).add_node(wait=False)
+    wait_until(lambda: "cannot tell it from a copy" in node.log() or "claimed" in node.log())
+    assert "claimed" not in node.log()
+    proxy.intercept = lambda *_: None
+    wait_until(lambda: node.call("SET", "k", "real"))
 
 
 @pytest.mark.xfail(raises=ForkError, reason="the image looks like the disk after a reboot")
@@ -257,17 +311,12 @@ def test_node_leads_on_its_own_disk_after_a_crash(start_cluster, store, tmp_path
     wait_until(lambda: node.call("SET", "k", "later"))
 
 
-@pytest.mark.parametrize("how", ["stopped and copied", "killed and renamed"])
-def test_store_that_has_moved_needs_no_operator(start_cluster, store, tmp_path, how):
+def test_store_that_is_renamed_needs_no_operator(start_cluster, store, tmp_path):
     node = start_cluster(nodes=1, store=store).nodes[0]
     node.call("SET", "k", "real")
     node.call("CHECKPOINT")
-    if how == "stopped and copied":
-        node.stop()
-        shutil.copytree(store, tmp_path / "moved")
-    else:
-        node.kill()
-        store.rename(tmp_path / "moved")
+    node.kill()
+    store.rename(tmp_path / "moved")
     assert start_cluster(nodes=1, store=tmp_path / "moved").leader().call("GET", "k") == b"real"
 
 
