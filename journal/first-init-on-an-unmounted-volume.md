@@ -33,5 +33,4 @@ The proof needs the machines to look alike. Each of these tells them apart, and 
 The first two date from [the first report](bugs/unmounted-store-taken-for-new.md), and the last from
 [the second](bugs/old-cache-new-cluster.md).
 
-`test_no_store_is_made_where_an_unknown_volume_is_missing` in `tests/e2e/backup/test_naming_stores.py` builds machine B,
-and is expected to fail.
+The proof holds only for a command that must make a store. `init --if-needed` need not, and [no longer does so in a directory](bugs/boot-script-makes-a-cluster.md).

@@ -15,12 +15,24 @@ namespace varve {
 namespace {
 
 struct InitOptions {
-  StoreOptions store{.create_directory = true};
+  StoreOptions store;
   Settings settings;
   std::string cache_directory;
   bool if_needed = false;
+  bool for_trial = false;
   bool wait = false;
+
+  // Whoever gives --if-needed does not know whether the store is new. And a directory on a volume
+  // that is not mounted looks new, while a missing bucket does not.
+  bool may_make() const { return !if_needed || for_trial || store.url.starts_with("s3://"); }
 };
+
+Error NoneIsMade(std::string_view finding) {
+  return MakeError(ErrorCode::kUnavailable,
+                   "{}, and --if-needed makes no cluster in a directory. Check that its volume is "
+                   "mounted. If the store is new, run `varve init` once without --if-needed",
+                   finding);
+}
 
 Task<Status> KeepCluster(Store& store, std::string url) {
   CO_RETURN_IF_ERROR(co_await AwaitFirstRoot(store));
@@ -36,6 +48,7 @@ Task<Status> Init(Store& store, InitOptions options) {
   // The trial writes, so it must not run in a store that holds something else.
   if (!found.Is(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(found);
   if (found.ok()) co_return co_await CheckUnclaimed(store);
+  if (!options.may_make()) co_return NoneIsMade(Quoted(options.store.url) + " is empty");
   // The node would refuse a new cluster, but one with a fresh disk would serve it.
   if (options.if_needed && ConfirmedNote::IsIn(options.cache_directory)) {
     co_return MakeError(ErrorCode::kUnavailable,
@@ -69,15 +82,23 @@ Action DefineInit(CLI::App& command) {
   AddStoreOption(command, options->store.url)->required();
   AddSettingOptions(command, options->settings);
   command.add_flag("--if-needed", options->if_needed,
-                   "Succeed, and change nothing, if the store already holds a cluster");
+                   "Succeed if the store holds a cluster. Make one only in a bucket");
+  // For `varve up` and the benchmarks, which make their own directories. --help leaves it out.
+  command.add_flag("--for-trial", options->for_trial)->group("");
   FromEnvironment(
       command.add_option("--cache-dir", options->cache_directory,
                          "With --if-needed, make no cluster if a node has used this directory"))
       ->type_name("DIR");
   command.add_flag("--wait", options->wait, "Wait for a store that is down, as serve does");
   return [options]() -> Status {
-    ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));
-    return BlameSettings(*store, RunTask(Init(*store, *options)));
+    options->store.create_directory = options->may_make();
+    options->store.may_be_unmounted = !options->may_make();
+    const auto store = OpenStore(options->store);
+    if (store.Is(ErrorCode::kUnavailable) && !options->may_make()) {
+      return NoneIsMade(store.error().message);
+    }
+    RETURN_IF_ERROR(store);
+    return BlameSettings(**store, RunTask(Init(**store, *options)));
   };
 }
 

@@ -79,7 +79,7 @@ LocalCluster::LocalCluster(LocalClusterOptions options)
 
 LocalCluster::~LocalCluster() {
   std::erase(processes_, nullptr);
-  // The log then ends with a handover, so the store may be moved.
+  // The log then ends with a handover, so the next start need not wait for a lease.
   for (const auto& process : processes_) process->Signal(SIGTERM);
   const auto exited = [](const auto& process) { return process->Poll().has_value(); };
   for (Duration left = kStopPatience; left > 0s && !std::ranges::all_of(processes_, exited);
@@ -123,8 +123,8 @@ Status LocalCluster::Init() const {
     }
   }
   if (options_.floor) return kOk;
-  std::vector<std::string> arguments = {"init", "--if-needed", "--store=" + store_url(),
-                                        CacheOption(options_, 0)};
+  std::vector<std::string> arguments = {"init", "--if-needed", "--for-trial",
+                                        "--store=" + store_url(), CacheOption(options_, 0)};
   std::ranges::copy(options_.init_arguments, std::back_inserter(arguments));
   const std::filesystem::path log = options_.directory / "init.log";
   ASSIGN_OR_RETURN(const auto init,

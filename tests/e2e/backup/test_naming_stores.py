@@ -45,7 +45,7 @@ def test_no_store_is_made_where_a_volume_is_missing(
     point = tmp_path / "mount point"
     point.mkdir()
     store, state = point / "store", {"XDG_STATE_HOME": str(tmp_path / "state")}
-    init = ("init", "--if-needed", "--store", store)
+    init = ("init", "--store", store)
     command = {
         "init": init,
         "up": ("up", "--dir", point, "--nodes=1", "--port=0"),
@@ -100,7 +100,7 @@ def test_no_store_is_made_where_the_system_expects_a_volume(tmp_path, file, text
     (etc / "auto.master.d").mkdir()
     (etc / "auto.master.d" / "direct.autofs").write_text("/- auto.direct\n")
     unmounted, state = f"mount --bind {etc} /etc", {"XDG_STATE_HOME": str(tmp_path / "state")}
-    init = ("init", "--if-needed", "--store", tmp_path / given / "store")
+    init = ("init", "--store", tmp_path / given / "store")
 
     refused = with_mounts(unmounted, *init, **state)
     assert not any(point.iterdir())
@@ -157,8 +157,8 @@ def test_a_service_tries_again_on_a_half_made_store(tmp_path, free_port, gone, c
     assert (result.returncode, cause in result.stderr) == (1, True), result
 
 
-def test_several_may_init_one_store_if_needed(new_store):
-    command = ("init", "--if-needed", "--store", new_store())
+def test_several_may_init_one_store_if_needed(minio):
+    command = ("init", "--if-needed", "--store", f"{minio}/{uuid.uuid4().hex}")
     with ThreadPoolExecutor(4) as pool:
         outputs = list(pool.map(lambda _: varve(*command).stdout, range(4)))
     assert sum("Made cluster" in output for output in outputs) == 1
@@ -215,22 +215,14 @@ def test_a_wrong_bucket_or_key_is_a_wrong_setting(minio, shared_cluster, free_po
     assert (result.returncode, mistake in result.stderr) == (2, True), result
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="nothing tells such a mount point from a new store",
-)
-def test_no_store_is_made_where_an_unknown_volume_is_missing(tmp_path):
+@pytest.mark.parametrize("store", ["point", "point/store"])
+def test_no_store_is_made_where_an_unknown_volume_is_missing(tmp_path, store):
+    """Nothing on this machine tells the bare mount point from a place for a new store."""
     point = tmp_path / "point"
     point.mkdir()
-    init = ("init", "--if-needed", "--store", point / "store")
-    mount = f"mount -t tmpfs tmpfs '{point}'"
-    try:
-        first = with_mounts(mount, *init, XDG_STATE_HOME=str(tmp_path / "lost state"))
-    except pytest.fail.Exception as error:
-        raise RuntimeError("the harness is broken") from error
-    assert first.returncode == 0, first.stderr
+    result = varve("init", "--if-needed", "--store", tmp_path / store, check=False)
+    assert (result.returncode, "volume is mounted" in result.stderr) == (1, True), result
+    assert not any(point.iterdir())
 
-    varve(*init, check=False, env=os.environ | {"XDG_STATE_HOME": str(tmp_path / "state")})
-    if (point / "store").exists():
-        pytest.fail("a new cluster was made on the disk below")
+    varve("init", "--store", tmp_path / store)
+    assert "keeps its settings" in varve("init", "--if-needed", "--store", tmp_path / store).stdout

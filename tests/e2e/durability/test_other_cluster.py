@@ -2,6 +2,7 @@
 
 import fcntl
 import signal
+import uuid
 
 import pytest
 from harness import PATIENCE, varve
@@ -31,7 +32,7 @@ def expect_refusal(node):
 
 
 def test_another_cluster_is_refused_until_the_volume_is_back(node, store):
-    varve("init", "--store", store, "--if-needed")
+    varve("init", "--store", store)
     for _ in range(2):
         node.start(wait=False)
         expect_refusal(node)
@@ -48,11 +49,12 @@ def test_deleting_the_note_accepts_another_cluster(node, store):
     assert node.call("GET", "key") is None
 
 
-def test_a_boot_script_makes_no_cluster_for_a_node_that_has_served_one(node, store):
+def test_a_boot_script_makes_no_cluster_for_a_node_that_has_served_one(node, store, minio):
     init = ("init", "--if-needed", "--cache-dir", node.cache_dir, "--store")
-    result = varve(*init, store, check=False)
+    bucket = f"{minio}/{uuid.uuid4().hex}"
+    result = varve(*init, bucket, check=False)
     assert (result.returncode, "has served a cluster before" in result.stderr) == (1, True), result
-    assert not (store / "cluster").exists()
+    assert "holds no cluster" in varve("takeover", "--store", bucket, check=False).stderr
     varve(*init, store.with_name("unmounted"))
 
 

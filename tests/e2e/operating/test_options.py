@@ -77,7 +77,7 @@ def test_an_empty_certificate_does_not_turn_tls_off(tmp_path, free_port, through
     [('"disk#2" # Why', "disk#2"), (r'"caf\u00e9"', "café"), ("'a\\b'", "a\\b"), ('"""x"""', "x")],
 )
 def test_a_string_in_the_file_is_read_as_toml(tmp_path, text, meant):
-    (tmp_path / "file").write_bytes(f"\ufeffstore = {text}\r\nif-needed = true\r\n".encode())
+    (tmp_path / "file").write_bytes(f"\ufeffstore = {text}\r\nwait = true\r\n".encode())
     varve("init", "--config=file", cwd=tmp_path)
     assert {path.name for path in tmp_path.iterdir()} == {"file", meant}
 
