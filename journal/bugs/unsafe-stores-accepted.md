@@ -24,11 +24,11 @@ A node knows only its settings and the answers to its requests. Take a store tha
 node does the same on both, so whatever it acknowledges on the first, it acknowledges on the second. Timing does not part them either, since a cache with a battery is as quick and is safe.
 To refuse the second is therefore to refuse the first.
 
-That covers a disk that ignores flushes, an NFS server's export options and file system, which the protocol does not carry, an overlay of whose disk nothing else is mounted, a proxy that drops every sign
+That covers a disk that ignores flushes, an NFS server's export options and file system, which the protocol does not carry, a proxy that drops every sign
 of MinIO, and a tool that synchronises without a mark.
 
 At first `admin:ServerInfo` was not demanded, since it shows a key all of MinIO's variables, and only those that are named like passwords or keys are hidden. But then the most careful keys had no check,
 and MinIO's default is the unsafe one. `VARVE_ACCEPT_NO_JOURNAL` stays, for whoever will not give that permission, and since a store must be served to be backed up.
 MinIO is not asked while a drive is away, and a passing failure of the question refuses nothing: the leader's next trial asks again. ZFS's `sync=disabled` was not tried, for want of ZFS.
 
-The `hidden layer` case is expected to fail.
+An overlay whose disk cannot be found [is now refused](overlay-on-an-unknown-disk.md).

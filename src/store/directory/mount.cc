@@ -121,10 +121,13 @@ Status CheckOutlastsPowerCut(std::string_view path, uint32_t type, const Mount& 
 
 // A container cannot follow the path of its overlay's upper layer. But an overlay gives that file
 // system's totals as its own, and a container's /etc/hosts is usually mounted from the same one.
-// Disks of one size can share totals, so it is refused only if all that match are unsafe.
+// Disks of one size can share totals, so it passes if any that matches is safe.
 Status CheckUpperLayer(std::string_view path, const struct statfs& overlay,
                        const std::vector<Mount>& mounts) {
-  Status verdict = kOk;
+  Status verdict = LosesInPowerCut(
+      fmt::format("{} is on an overlay whose disk Varve cannot find, and which may be unsafe",
+                  path),
+      "Use a volume");
   for (const Mount& mount : mounts) {
     // Others may be slow to answer, or be mounted by the question.
     constexpr auto kAsked = std::to_array<std::string_view>(
