@@ -1,6 +1,6 @@
 # A store that an earlier release restored and then served answers for the time that it had lost
 
-State: fixed, unless the backup held no rows
+State: fixed
 
 Cost: a store from before 0.2.0 that was never restored can lose the timestamps between its horizon and its next write
 
@@ -37,6 +37,6 @@ the horizon trails by up to two checkpoints, and stands still after every node w
 cluster was running at its horizon, or if checkpoint 0 shows `init`. Only otherwise are keys scanned. No write is hidden, but T in A is refused if no write came before it.
 Restores that 28b78c3 and c7f69b5 made and served, with and without a checkpoint, all gave `TOOOLD` for a lost write's timestamp, and served their own first write.
 
-A store with no rows at its horizon is taken for one that `init` made. It may be the restore of an empty backup, but refusing there would take the start of its history from every young store.
+A store with no rows at its horizon was at first taken for one that `init` made, [which was wrong for an empty backup](old-restore-of-an-empty-backup.md).
 
 **Tests.** `ServedRestore`, in `tests/migration`.

@@ -36,16 +36,12 @@ Timestamp BegunBy(const varve::Manifest& manifest, const varve::ClusterState& st
   return state.reigns.empty() ? begun : std::min(begun, state.reigns.front().after_ts);
 }
 
-struct Rows {
-  bool at_horizon = false;
-  Timestamp next;  // The oldest above the horizon.
-};
-
-Task<Result<Rows>> FindRows(const Checkpoint& checkpoint, Timestamp horizon, Timestamp before) {
-  Rows rows{.next = before};
+// The timestamp of the oldest row above the horizon, or `before` if that is sooner.
+Task<Result<Timestamp>> FindNextWrite(const Checkpoint& checkpoint, Timestamp horizon,
+                                      Timestamp before) {
+  Timestamp next = before;
   const auto note = [&](Timestamp ts) {
-    rows.at_horizon |= ts <= horizon;
-    if (ts > horizon) rows.next = std::min(rows.next, ts);
+    if (ts > horizon) next = std::min(next, ts);
   };
   for (const varve::Run& run : checkpoint.manifest().tree.row_runs) {
     for (const varve::TableInfo& table : run.tables) {
@@ -62,7 +58,7 @@ Task<Result<Rows>> FindRows(const Checkpoint& checkpoint, Timestamp horizon, Tim
       }
     }
   }
-  co_return rows;
+  co_return next;
 }
 
 }  // namespace
@@ -97,12 +93,11 @@ Task<Status> MarkLostHistory(const Checkpoint& checkpoint, std::span<varve::Reco
 
   // The first checkpoint shows whether `init` made it.
   const bool is_first = manifest.ref.id.value == 0;
-  CO_ASSIGN_OR_RETURN(const Rows rows, co_await FindRows(checkpoint, state.horizon, begun));
-  if (is_first ? manifest.cut.state.lost_history == varve::TimeSpan{} : !rows.at_horizon) {
-    co_return kOk;
-  }
+  if (is_first && manifest.cut.state.lost_history == varve::TimeSpan{}) co_return kOk;
+  CO_ASSIGN_OR_RETURN(const Timestamp next,
+                      co_await FindNextWrite(checkpoint, state.horizon, begun));
   const Timestamp backup = is_first ? manifest.cut.state.horizon : OldestTicket(manifest.tree);
-  state.lost_history = {state.horizon + (state.horizon == backup ? 1us : 0us), rows.next};
+  state.lost_history = {state.horizon + (state.horizon == backup ? 1us : 0us), next};
   spdlog::info(
       "a release before 0.2.0 may have restored this cluster, so timestamps from {} to {}, which "
       "hold no write, are refused",

@@ -70,10 +70,11 @@ TEST_F(ServedRestore, RefusesFromItsHorizonToItsFirstWriteAndNoMore) {
   }
 }
 
-TEST_F(ServedRestore, OpenBugAnswersForItsLostTimeIfTheBackupWasEmpty) {
+TEST_F(ServedRestore, RefusesItsLostTimeIfTheBackupWasEmpty) {
   backup_was_empty_ = true;
-  const std::string found = Upgrade(kBackup + 1min).Get("k", kBackup + 5min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "TOOOLD"), std::string(kAbsent));
+  TestNode& node = Upgrade(kBackup + 1min);
+  EXPECT_EQ(node.Get("k", kBackup + 5min), "TOOOLD");
+  EXPECT_EQ(node.Get("k", kFirstWrite), "first");
 }
 
 // A store that was never restored, and took no write for a while, holds the same objects.
@@ -106,9 +107,10 @@ TEST_F(ServedRestore, TakesNoPinOfThePastForSuchASign) {
   EXPECT_EQ(node.Get("k", pinned), "TOOOLD");
 }
 
-TEST_F(ServedRestore, RefusesNothingIfItStillHasAllItsWrites) {
+TEST_F(ServedRestore, HidesNoRowIfItStillHasAllItsWrites) {
   TestNode& node = Upgrade(kBackup - 1min);
-  EXPECT_EQ(node.Get("k", kBackup - 30s), kAbsent);
+  EXPECT_EQ(node.Get("k", kBackup - 30s), "TOOOLD");
+  EXPECT_EQ(node.Get("k", kBackup - 1s), "restored");
   EXPECT_EQ(node.Get("k", kBackup + 5min), "restored");
 }
 
