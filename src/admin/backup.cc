@@ -228,7 +228,8 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
                                         Backups before, BackupOptions options) {
   const Checkpoint& last = *before.checkpoint;
   // Another cluster's clock may be behind the last backup, but that is not the cause to give.
-  const Status descends = co_await CheckLineage(client, lineage, last, options.not_a_copy);
+  const Status descends = co_await CheckLineage(client, lineage, last, options.not_a_copy,
+                                                options.take_over == lineage.id);
   const bool has_backups = !last.manifest().cut.state.pins.empty();
   if (has_backups && ts <= last.cut_ts() && !descends.Is(ErrorCode::kInvalid)) {
     co_return MakeError(ErrorCode::kInvalid,

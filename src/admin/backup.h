@@ -19,6 +19,9 @@ struct BackupOptions {
   std::optional<size_t> keep;
   // The operator's word, for a cluster that has forgotten who led it at the last backup.
   bool not_a_copy = false;
+  // The operator's word that this cluster, restored from the store, replaces the one backed up
+  // there. It is an id, so that it gives no right to another cluster that runs the same job.
+  std::optional<ClusterId> take_over;
   // How often a store's first backup saves its progress, for a later one to go on from.
   Duration save_every = 1min;
 };

@@ -249,6 +249,21 @@ Task<Status> CheckSameRows(client::Client& client, Lineage lineage, const Checkp
   co_return kOk;
 }
 
+// For a store whose newest backup names no cluster, as none of release 0.1.0 does.
+Task<Status> CheckUnnamedBackups(client::Client& client, Lineage lineage, const Checkpoint& backups,
+                                 bool not_a_copy) {
+  const Pin& newest = backups.manifest().cut.state.pins.back();
+  CO_ASSIGN_OR_RETURN(const RowMatch match, co_await MatchRows(client, lineage, backups, newest));
+  if (match == RowMatch::kNone) {
+    co_return Refuse(
+        "the last, at {}, names no cluster, and the rows of cluster {:016x} do not show that it "
+        "comes from that backup",
+        newest.ts, lineage.id.value);
+  }
+  if (match == RowMatch::kSameOrCopy && !not_a_copy) co_return MayBeACopy(newest.ts);
+  co_return co_await CheckEarlierBackups(client, lineage, backups);
+}
+
 // A copy of the cluster's store has its id, but from the moment of copying has had other leaders.
 Task<Status> CheckSamePast(client::Client& client, Lineage lineage, const Checkpoint& backups,
                            bool not_a_copy) {
@@ -299,24 +314,25 @@ Result<Lineage> ParseLineage(const client::Info& info) {
 }
 
 Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpoint& backups,
-                          bool not_a_copy) {
+                          bool not_a_copy, bool takes_over) {
   if (backups.manifest().cut.state.pins.empty()) co_return kOk;
   const Pin& newest = backups.manifest().cut.state.pins.back();
   const std::optional<ClusterId> source = SourceOf(newest, backups.manifest());
   if (source == lineage.id) co_return co_await CheckSamePast(client, lineage, backups, not_a_copy);
-  if (lineage.origin == Origin{backups.storage().cluster, newest.ts}) co_return kOk;
-  // Rows settle nothing here, since a cluster shares them with the one that has replaced it.
-  if (source) co_return NotTheHeir(lineage, backups, *source);
-
-  CO_ASSIGN_OR_RETURN(const RowMatch match, co_await MatchRows(client, lineage, backups, newest));
-  if (match == RowMatch::kNone) {
-    co_return Refuse(
-        "the last, at {}, names no cluster, and the rows of cluster {:016x} do not show that it "
-        "comes from that backup",
-        newest.ts, lineage.id.value);
+  if (lineage.origin != Origin{backups.storage().cluster, newest.ts}) {
+    // Rows settle nothing here, since a cluster shares them with the one that has replaced it.
+    if (source) co_return NotTheHeir(lineage, backups, *source);
+    CO_RETURN_IF_ERROR(co_await CheckUnnamedBackups(client, lineage, backups, not_a_copy));
   }
-  if (match == RowMatch::kSameOrCopy && !not_a_copy) co_return MayBeACopy(newest.ts);
-  co_return co_await CheckEarlierBackups(client, lineage, backups);
+  if (!lineage.origin || takes_over) co_return kOk;
+  co_return MakeError(
+      ErrorCode::kInvalid,
+      "this cluster was restored from a backup, and the one that the store backs up may still be "
+      "in "
+      "use. Nothing was changed. If it is, back this cluster up to an empty store. If this cluster "
+      "replaces it for good, back up once with --take-over {:016x}, and the store will refuse the "
+      "other from then on",
+      lineage.id.value);
 }
 
 }  // namespace varve

@@ -23,11 +23,12 @@ Result<Lineage> ParseLineage(const client::Info& info);
 // remember.
 Task<Result<Epoch>> ReignMarkOf(client::Client& client, Timestamp ts);
 
-// Succeeds if the cluster made the newest of `backups` or was restored from it, or there is none.
+// Succeeds if the cluster made the newest of `backups`, or there is none. One that was restored
+// from it needs `takes_over`, since from then on the store refuses the cluster that made it.
 // Where release 0.1.0 made that backup, and so named no cluster, the cluster's rows must prove it.
 // Where neither its leaders nor its rows tell it from a copy of its store, it needs `not_a_copy`.
 // Fails with kInvalid, giving the cause and the remedy.
 Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpoint& backups,
-                          bool not_a_copy);
+                          bool not_a_copy, bool takes_over);
 
 }  // namespace varve

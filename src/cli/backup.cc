@@ -2,6 +2,8 @@
 
 #include <memory>
 
+#include <absl/strings/numbers.h>
+
 #include "base/logging.h"
 #include "base/quantities.h"
 #include "cli/client_options.h"
@@ -50,6 +52,13 @@ Action DefineBackup(CLI::App& command) {
       ->default_str(std::to_string(kBackupsKeptByDefault));
   command.add_flag("--not-a-copy", options->backup.not_a_copy,
                    "Go on if the cluster can no longer show that it made the last backup");
+  const auto take_over = [options](const CLI::results_t& words) {
+    return absl::SimpleHexAtoi(words.back(), &options->backup.take_over.emplace().value);
+  };
+  command
+      .add_option("--take-over", take_over,
+                  "Let the restored cluster with this id replace the one that the store backs up")
+      ->type_name("ID");
   AddDuration(command, "--save-every", options->backup.save_every,
               "How often a store's first backup saves its progress");
   return [options]() -> Status {

@@ -1,10 +1,22 @@
 """Steps that the tests of backup stores share. Their stores are directories."""
 
+import re
+
 from harness import varve
 
 
 def back_up(node, store, *options, check=True):
     return varve("backup", "--node", node.address, "--to", store, *options, check=check)
+
+
+def take_over(node, store, *options, check=True):
+    """The first backup of a restored cluster to the store that it came from."""
+    return back_up(node, store, "--take-over", cluster_id(node), *options, check=check)
+
+
+def cluster_id(node):
+    """redis-py would read some ids as numbers."""
+    return re.search(r"cluster ([0-9a-f]{16})", node.log())[1]
 
 
 def timestamps(store):
@@ -16,10 +28,10 @@ def contents(store):
     return {path: path.read_bytes() for path in store.rglob("*") if path.is_file()}
 
 
-def expect_refused(node, store, *causes, code=2):
+def expect_refused(node, store, *causes, code=2, options=()):
     """The refusal gives the cause and the remedy, and leaves nothing behind."""
     before, pins = contents(store), len(node.call("PINS"))
-    result = back_up(node, store, check=False)
+    result = back_up(node, store, *options, check=False)
     assert result.returncode == code, result.stdout + result.stderr
     for words in causes:
         assert words in result.stderr, result.stderr

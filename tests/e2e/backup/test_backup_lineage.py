@@ -5,7 +5,7 @@ import shutil
 import time
 
 import pytest
-from backups import back_up, expect_refused, timestamps
+from backups import back_up, cluster_id, expect_refused, take_over, timestamps
 from harness import varve, wait_until
 from release_data import Release
 from rig.clocks import Clock
@@ -83,11 +83,24 @@ def test_own_cluster_needs_no_row_in_common(source, backups):
     assert "1 copied" in back_up(source, backups).stdout
 
 
+def test_a_staging_cluster_that_runs_the_same_job_takes_nothing_over(source, backups, restore):
+    staging = restore(backups)
+    staging.call("PUT", "first", "staging")
+    advice = f"--take-over {cluster_id(staging)}"
+    expect_refused(staging, backups, advice)
+    # The job may still have the option from when its own cluster was restored.
+    job = ("--take-over", cluster_id(source))
+    expect_refused(staging, backups, advice, options=job)
+    assert "--take-over" in back_up(staging, backups, "--take-over=yes", check=False).stderr
+    back_up(source, backups, *job)
+    assert restore(backups).call("GET", "first") == b"value"
+
+
 def test_each_restored_cluster_takes_over_from_the_one_before(source, backups, restore):
     nodes = [source]
     for _ in range(2):
         nodes.append(restore(backups))
-        assert "0 copied" in back_up(nodes[-1], backups).stdout
+        assert "0 copied" in take_over(nodes[-1], backups).stdout
         for replaced in nodes[:-1]:
             expect_refused(replaced, backups, "has taken over")
     back_up(nodes[-1], backups)
@@ -98,7 +111,7 @@ def test_replaced_cluster_is_refused_once_its_backups_are_gone(source, backups, 
     heir = restore(backups)
     for key, value in rows.items():
         heir.call("PUT", key, value)
-    back_up(heir, backups, "--keep", 1)
+    take_over(heir, backups, "--keep", 1)
     forget_history(source)
     expect_refused(source, backups, "another cluster")
     back_up(heir, backups)
@@ -115,6 +128,7 @@ def test_copy_of_the_clusters_store_is_refused(serve, backups, tmp_path):
     back_up(original, backups)
     original.stop()
 
+    varve("takeover", "--store-has-moved", "--store", tmp_path / "copy")
     copy = serve(tmp_path / "copy")
     expect_refused(copy, backups, "a copy of")
     copy.stop()
@@ -125,8 +139,8 @@ def test_copy_of_the_clusters_store_is_refused(serve, backups, tmp_path):
 def test_only_one_of_two_restored_clusters_takes_over(source, backups, restore):
     first, second = restore(backups), restore(backups)
     first.call("PUT", "third", "value")
-    back_up(first, backups)
-    expect_refused(second, backups, "another cluster")
+    take_over(first, backups)
+    expect_refused(second, backups, "another cluster", options=("--take-over", cluster_id(second)))
 
 
 def test_cluster_restored_from_an_older_backup_is_refused(source, backups, restore):
@@ -141,7 +155,7 @@ def test_restored_cluster_needs_no_row_in_common(source, backups, restore):
     assert node.info()["varve_restored_ts"] == timestamps(backups)[-1]
     rewrite_every_row(node)
     forget_history(node)
-    back_up(node, backups)
+    take_over(node, backups)
 
 
 def test_cluster_restored_from_a_different_store_is_refused(source, backups, restore, tmp_path):
@@ -193,7 +207,9 @@ def test_unnamed_backups_refuse_an_old_restore_of_an_older_one(release, serve):
 
 def test_unnamed_backup_takes_the_quiet_cluster_that_made_it(release, restore):
     backups = release / "quiet-backups"
-    back_up(restore(backups, "--at", timestamps(backups)[-2]), backups)
+    node = restore(backups, "--at", timestamps(backups)[-2])
+    expect_refused(node, backups, "--take-over")
+    take_over(node, backups)
 
 
 def test_backups_that_a_stranger_has_already_joined_are_not_pushed_out(release, serve):

@@ -9,6 +9,7 @@ from datetime import UTC, datetime
 
 import pytest
 import redis
+from backups import back_up, take_over
 from harness import varve, wait_until
 from make_release_data import fingerprint
 from release_data import DATA, Release, rows_at
@@ -27,9 +28,14 @@ def objects(store):
 
 
 def expect_whole_past(node, release):
-    for ts, _ in release.expected["commits"]:
-        for at in (ts - 1, ts):
-            assert rows_at(node, at) == release.rows_at(at)
+    moments = [at for ts, _ in release.expected["commits"] for at in (ts - 1, ts)]
+    if release.directory.name.startswith("0.1.0"):
+        # Before its first write, it looks like a cluster that was restored from an empty backup.
+        assert release.rows_at(moments[0]) == []
+        with pytest.raises(redis.ResponseError, match="TOOOLD"):
+            rows_at(node, moments.pop(0))
+    for at in moments:
+        assert rows_at(node, at) == release.rows_at(at)
     for key, history in release.histories().items():
         assert [[ts, fingerprint(value)] for ts, value in node.call("HISTORY", key)] == history
     assert release.expected["pin"] in [pin[:2] for pin in node.call("PINS")]
@@ -105,7 +111,7 @@ def test_backups_restore_before_and_after_another(release, start_cluster, new_st
     if source:
         node = start_cluster(nodes=1, store=release / source).nodes[0]
         node.call("COMMIT", "PUT", "hot", "newer", "DEL", "row/100")
-        varve("backup", "--node", node.address, "--to", backups)
+        (take_over if source == "restored" else back_up)(node, backups)
         varve("verify", "--store", backups)
         expected.append(rows_at(node, "LATEST"))
 
