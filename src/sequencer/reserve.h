@@ -32,6 +32,8 @@ class Reserve {
   void SetFull(bool full);
   // A create of this size has failed for lack of room. Gives it some.
   Task<> MakeRoom(uint64_t bytes);
+  // Whether that has just happened, and the reserve could not be made whole again.
+  bool lacks_room() const { return full_ && Now() < released_at_ + 2s; }
 
   // The size of the verdicts that are not yet in ingest.
   void SetUnapplied(uint64_t bytes) { unapplied_bytes_ = bytes; }

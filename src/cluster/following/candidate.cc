@@ -14,6 +14,7 @@ namespace {
 Counter ballots("ballots", "Times this node has asked its peers whether to take over");
 
 constexpr Duration kLongestStagger = 50ms;
+constexpr Duration kGreetingPatience = 250ms;
 // The first node to ask holds the others back. Each that asks before then costs a dial to all.
 constexpr Duration kAskStaggerPerNode = 8ms;
 
@@ -107,6 +108,10 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
     if (!HasTimeLeft(node_.replica.view().applied)) {
       co_return Error{ErrorCode::kCorrupt, "the log's clock is too far ahead to go on from"};
     }
+    if (co_await LeaderOnlyLacksRoom(request)) {
+      co_await salvage_.MakeRoom();
+      co_return Error{ErrorCode::kFull, "the store has no room for the leader's records"};
+    }
     if (!co_await DismissBeforeClaim()) co_return kOk;
     election_.OnClaimed(tailer_.tail());
     campaign_began_ = now;
@@ -160,6 +165,20 @@ Task<bool> Candidate::AwaitBallot(Duration request) {
     co_await answered_.WaitUntil(next);
   }
   co_return false;
+}
+
+// Its panel still serves fresh reads. A claim might find a crumb of room, and end that, but no
+// successor would have more room for a start.
+Task<bool> Candidate::LeaderOnlyLacksRoom(Duration request) {
+  if (!tailer_.last_panel() || !election_.Hears(tailer_.tail(), Circumstances(request), Now())) {
+    co_return false;
+  }
+  const Leadership& leader = *node_.replica.view().leadership;
+  const Member peer{.name = leader.name, .peer_address = leader.peer_address};
+  TaskScope scope;
+  const std::optional<Stance> stance =
+      co_await Start(scope, node_.scout.Greet(peer)).OrAt(Now() + kGreetingPatience, std::nullopt);
+  co_return stance && stance->lacks_room;
 }
 
 // Only the campaign's own dismissal counts. But claims that can lead nowhere would pile up for

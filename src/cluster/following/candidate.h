@@ -43,6 +43,7 @@ class Candidate {
   // Whether a ballot is carried within the time of one request.
   Task<bool> AwaitBallot(Duration request);
   Task<bool> DismissBeforeClaim();
+  Task<bool> LeaderOnlyLacksRoom(Duration request);
   void AskPeers();
   Task<> Ask(Member peer, Ballot& ballot);
   Task<Status> GoOn(Campaign& campaign);

@@ -27,6 +27,9 @@ class Leader : public Role {
 
   void OnLayersChanged() override;
   void OnRetire() override;
+  Stance OnGreeting(const Greeting& /*greeting*/) override {
+    return {.lacks_room = reserve_.lacks_room()};
+  }
 
  private:
   void OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);

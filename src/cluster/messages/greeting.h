@@ -22,6 +22,8 @@ struct Stance {
   // It has lately been kept from running, so it would make a poor leader.
   bool held_up = false;
   OptionalFields optional_fields;
+  // It leads and reaches the store, which has no room for its writes.
+  bool lacks_room = false;
 };
 
 }  // namespace varve

@@ -30,6 +30,27 @@ TEST_F(SoundPanel, OutlastsAStoreWithNoRoom) {
   ExpectReadsToGoOn();
 }
 
+// Another program takes the room as it is freed, but a claim is small and may be quicker.
+TEST_F(SoundPanel, OutlastsAStoreWithRoomOnlyForAClaim) {
+  SimStore& store = cluster_.store();
+  store.SetCapacity(0);
+  Pause pause("election.before_claim");
+  for (int step = 0; step < 2000; ++step) {
+    cluster_.RunFor(10ms);
+    if (pause.parked() == 0) continue;
+    const SimStore::Trap records(store, Creates("log/", leader()), Fate::kHold);
+    store.SetCapacity(store.UsedBytes() + 4 * kKiB);
+    pause.Release();
+    cluster_.RunFor(100ms);
+    store.SetCapacity(0);
+    break;
+  }
+  cluster_.RunFor(2s);
+  ExpectReadsToGoOn();
+  store.SetCapacity(kGiB);
+  cluster_.Put("k", "new");
+}
+
 TEST_F(SoundPanel, LogsThatTheStoreHasStalled) {
   cluster_.store().SetStalled(true);
   EXPECT_THAT(CaptureLog([this] { cluster_.RunFor(8s); }),
