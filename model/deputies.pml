@@ -22,9 +22,9 @@ mtype = {
   D1_OLD_PANEL_ENDS, D1_NEW_PANEL_CONFIRMED,
   D2_LEADER_VOUCHES, D2_DEPUTIES_VOUCH, D2_AFTER_ARRIVAL, D2_SAME_PROCESS,
   D3_DISMISS, D3_LAST_PANEL, D3_VACANCY_TOO, D3_PROMISE_ONLY_RISES,
-  D4_NOT_BY_NAME, D4_NOT_BY_COPY, D4_NOT_BY_IMAGE,
+  D4_NOT_BY_NAME, D4_NOT_BY_COPY, D4_NOT_BY_IMAGE, D4_EVERY_DISK,
   A_MEMBERS_CLOCK_RUNS, /* An assumption. */
-  READ_BEHIND_CLOSED_GATE, DEPUTY_REPLACED, ALL_RESTARTED, TAKEN_OVER, VACANCY_LEFT,
+  READ_BEHIND_CLOSED_GATE, DEPUTY_REPLACED, ALL_RESTARTED, ALL_REBOOTED, TAKEN_OVER, VACANCY_LEFT,
   DISMISSED_NODE_SERVES_AGAIN
 };
 
@@ -46,11 +46,13 @@ byte panel[AT(CANDIDATES + 1, 0)];                    /* and its id, which only 
 byte dead;
 byte lapsed; /* The panels of the epochs before this one found their gates open too long ago. */
 byte dismissed[LATER + 1]; /* It vouches for no panel up to this one. */
-mtype = { UNBORN, HEIR, NAMESAKE, FILE_COPY, IMAGE };
+mtype = { UNBORN, HEIR, NAMESAKE, FILE_COPY, IMAGE, REBOOTED };
 mtype later = UNBORN;
 
 /* A ledger's entries hold only in the file that was locked. An HEIR runs on SPARE's own kernel.
- * After a reboot it is like one on an IMAGE, whose word only lets a candidate outwait the panel. */
+ * Once REBOOTED, the dead are like one on an IMAGE, whose word only lets a candidate outwait the
+ * panel. That wait is taken to end nothing here, as if every member's clock stood still. */
+#define DISKS_BACK (later == REBOOTED -> dead : (later == IMAGE -> BIT(SPARE) : 0))
 #define SPEAKS_FOR_SPARE \
   (later == HEIR || later == NAMESAKE && LACKS(D4_NOT_BY_NAME) || \
    later == FILE_COPY && LACKS(D4_NOT_BY_COPY) || later == IMAGE && LACKS(D4_NOT_BY_IMAGE))
@@ -62,7 +64,8 @@ active proctype Fate() {
   :: d_step { CANDIDATES == 1 -> dead = BIT(0) }
   :: d_step { LACKS(D4_NOT_BY_NAME) -> later = NAMESAKE }
   :: d_step { LACKS(D4_NOT_BY_COPY) -> later = FILE_COPY }
-  :: d_step { LACKS(D4_NOT_BY_IMAGE) -> later = IMAGE }
+  :: d_step { CANDIDATES == 1 -> later = IMAGE }
+  :: d_step { CANDIDATES == 1 -> dead = BIT(SPARE) + BIT(0); later = REBOOTED }
   fi
 }
 
@@ -117,8 +120,12 @@ inline dismiss() {
        if :: IS_MEMBER(i) && !(dead & BIT(i)) -> promise(i); i = 0 :: else -> i = 0; goto stop fi
      }
   :: d_step { IS_MEMBER(SPARE) && SPEAKS_FOR_SPARE -> how = (GOAL -> ALL_RESTARTED : 0) }
-     /* A takeover waits, as does a candidate on the word of an IMAGE,
-      * whether or not any member is dead. */
+  :: d_step {
+       claimed >= number && (members[LAST_PANEL] & DISKS_BACK) &&
+       (!(members[LAST_PANEL] & ~DISKS_BACK) || LACKS(D4_EVERY_DISK)) ->
+       how = (GOAL -> ALL_REBOOTED : 0)
+     }
+     /* A takeover waits, whether or not any member is dead. */
   :: d_step {
        claimed >= number ->
        when(!LACKS(A_MEMBERS_CLOCK_RUNS), lapsed = claimed);
@@ -153,6 +160,7 @@ inline campaign() {
     created = start[number];
     confirm(created);
     reach(ALL_RESTARTED, how == ALL_RESTARTED && (dead & BIT(0)));
+    reach(ALL_REBOOTED, how == ALL_REBOOTED);
     reach(TAKEN_OVER, how == TAKEN_OVER);
     reach(VACANCY_LEFT, vacant && dismissed[SPARE]);
     how = 0

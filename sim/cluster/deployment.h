@@ -20,6 +20,7 @@ struct NodeOptions {
   uint64_t disk_bytes = 0;
   uint64_t disk_unit_bytes = 16 * kKiB;
   bool may_lead = true;
+  std::string zone;
   bool has_ledger = true;  // As with --cache-dir.
   // Otherwise all of the node's executors are one and the same.
   bool separate_threads = true;

@@ -145,7 +145,12 @@ void Machine::Start() {
                 INVARIANT(options_.may_meet_newer_format && error.code == ErrorCode::kInvalid,
                           error.message);
               }},
-      Member{name_, name_, name_, options_.may_lead}, options_.tuning);
+      Member{.name = name_,
+             .client_address = name_,
+             .peer_address = name_,
+             .may_lead = options_.may_lead,
+             .zone = options_.zone},
+      options_.tuning);
   protocol.Post([this, &run] { run.protocol_tasks.Spawn(Boot(run)); });
 }
 

@@ -55,6 +55,7 @@ std::vector<NodeOptions> DrawNodes(Random& random, size_t count) {
     node.host_clock = random.Chance(0.5);
     node.trust_clock = false;
     node.watches_store = true;
+    node.zone = random.OneOf({"", "a", "b", "c"});
   }
   return nodes;
 }

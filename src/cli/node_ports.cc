@@ -80,7 +80,8 @@ Result<NodePorts> NodePorts::Open(const ServeOptions& options) {
   ASSIGN_OR_RETURN(const Address http,
                    OrBeside(options.http_listen, options.listen, kHttpPortOffset));
   const bool has_password = !options.server.password.empty();
-  NodePorts ports{.self = {.name = options.name, .may_lead = !options.never_lead}};
+  NodePorts ports{
+      .self = {.name = options.name, .may_lead = !options.never_lead, .zone = options.zone}};
   ASSIGN_OR_RETURN(ports.client, Listen("--listen", options.listen, has_password, Listener::Bind));
   ASSIGN_OR_RETURN(ports.peer, Listen("--peer-listen", peer, has_password));
   ASSIGN_OR_RETURN(ports.http, Listen("--http-listen", http, has_password));

@@ -81,6 +81,7 @@ Task<> EndOnSignal(StopSignals& signals, NodeProcess& process, Promise<Status> e
 Task<Status> Serve(ServeOptions options) {
   spdlog::set_level(spdlog::level::from_str(options.log_level));
   CO_RETURN_IF_ERROR(ValidateNodeName(options.name));
+  CO_RETURN_IF_ERROR(ValidateZone(options.zone));
   if (options.cache.disk_bytes > 0 && options.cache.directory.empty()) {
     co_return Error{ErrorCode::kInvalid, "--cache-dir is required, unless --cache-disk is 0"};
   }
@@ -122,6 +123,10 @@ Action DefineServe(CLI::App& command) {
   AddStoreOption(command, options->store.url)->required();
   FromEnvironment(command.add_option("--name", options->name, "This node's name in the cluster"))
       ->required()
+      ->type_name("NAME");
+  FromEnvironment(
+      command.add_option("--zone", options->zone,
+                         "Its zone or rack. Deputies are spread over as many as they can be"))
       ->type_name("NAME");
   FromEnvironment(command.add_option("--cache-dir", options->cache.directory,
                                      "This node's own directory, for its disk cache"))

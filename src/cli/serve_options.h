@@ -18,6 +18,7 @@ namespace varve {
 struct ServeOptions {
   StoreOptions store{.may_be_unmounted = true};
   std::string name;
+  std::string zone;
   Address listen{kDefaultHost, kDefaultPort};
   // Without a host, these two follow `listen`.
   Address peer_listen;

@@ -58,9 +58,10 @@ std::string NamesOf(std::span<const Panel::Seat> seats, std::string_view separat
 
 std::string WhyNoTakeover(std::string_view names) {
   return fmt::format(
-      "no node can take over, because the last leader and all its deputies ({}) are unreachable or "
-      "have lost their cache directories. Bring one of them back. If all are gone for good, run "
-      "`varve takeover`",
+      "no node can take over, because the last leader and all its deputies ({}) are unreachable, "
+      "have rebooted or have lost their cache directories. Bring back one that has not rebooted, "
+      "or "
+      "else all of them at their addresses. If that cannot be done, run `varve takeover`",
       names);
 }
 

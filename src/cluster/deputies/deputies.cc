@@ -18,9 +18,7 @@ Counter panels_named("panels_named", "Times this node has named deputies as lead
 
 constexpr Duration kTick = 50ms;
 constexpr Duration kGateInterval = 500ms;
-// How soon a follower is tried again: in the place of one that is gone, and of one that is slow.
-constexpr Duration kRetryPause = 500ms;
-constexpr Duration kSwapPause = 1min;
+constexpr Duration kLedgerPause = 500ms;
 constexpr Duration kQuietTime = 10s;
 constexpr Duration kWarningInterval = 10min;
 
@@ -66,16 +64,19 @@ bool Deputies::dismissed() const {
 }
 
 Task<Done> Deputies::RunUntil(Promise<Done> ended) {
-  const absl::Cleanup close_links = [this] {
-    chosen_.clear();
-    leaving_.clear();
-  };
+  const absl::Cleanup close_links = [this] { seating_.Clear(); };
   TaskScope scope;
-  // A deputy's entry is enough for a restart, so nothing waits for the leader's.
-  scope.Spawn(StayInLedger(node_));
+  scope.Spawn(TakeOwnSeat());
   scope.Spawn(KeepEnlisted());
   scope.Spawn(WatchGate());
   co_return co_await ended.future();
+}
+
+// After a reboot every member's disk must speak, the leader's too (D4).
+Task<> Deputies::TakeOwnSeat() {
+  while (!(own_seat_ = co_await EnterLedger(node_)).ok()) co_await Sleep(kLedgerPause);
+  changed_.Notify();
+  co_await StayInLedger(node_);
 }
 
 Task<Status> Deputies::Look() {
@@ -97,6 +98,7 @@ Task<Status> Deputies::Look() {
     late_at = std::min(late_at, link->late_at());
     answers.push_back(link->Ask(panel));
   }
+  seating_.Rehearse(panel);
   const Promise<bool> in_time;
   TaskScope scope;
   Future<bool> vouched = Start(scope, Gather(panel, std::move(answers), question.number, in_time));
@@ -117,15 +119,9 @@ std::optional<std::pair<PanelId, std::vector<DeputyLink*>>> Deputies::Sitting() 
   if (panel == nullptr || gate_closed_) return std::nullopt;
   std::vector<DeputyLink*> links;
   for (const Panel::Seat& seat : std::span(panel->seats).subspan(1)) {
-    const auto holds_seat = [&](const DeputyLink& link) {
-      return link.takes_requests() && link.seat() == seat;
-    };
-    auto link = std::ranges::find_if(chosen_, holds_seat);
-    if (link == chosen_.end()) {
-      link = std::ranges::find_if(leaving_, holds_seat);
-      if (link == leaving_.end()) return std::nullopt;
-    }
-    links.push_back(&*link);
+    DeputyLink* const link = seating_.LinkTo(seat);
+    if (link == nullptr) return std::nullopt;
+    links.push_back(link);
     if (PLANTED_BUG("one_deputy_is_enough")) break;
   }
   return std::pair(panel->id, std::move(links));
@@ -162,73 +158,37 @@ Task<> Deputies::KeepEnlisted() {
   for (Instant tick = Now();; co_await changed_.WaitUntil(tick)) {
     if (Now() >= tick) {
       tick = Now() + kTick;
-      ForEachLink(&DeputyLink::Tick);
+      seating_.Tick();
     }
     Review();
   }
 }
 
-void Deputies::ForEachLink(void (DeputyLink::*step)()) {
-  for (Links* links : {&chosen_, &leaving_}) std::ranges::for_each(*links, step);
-}
-
 void Deputies::Review() {
-  for (auto next = chosen_.begin(); next != chosen_.end();) {
-    const auto link = next++;
-    if (link->gone() || chosen_.size() > wanted() || (link->slow() && Spare(Now() - kSwapPause))) {
-      REACHED("deputies.let_go");
-      leaving_.splice(leaving_.begin(), chosen_, link);
-    }
-  }
-  while (chosen_.size() < wanted()) {
-    const std::optional<Member> spare = Spare(Now() - kRetryPause);
-    if (!spare) break;
-    tried_at_[spare->peer_address] = Now();
-    chosen_.emplace_back(*node_.environment.transport, *spare, [this] { changed_.Notify(); });
-  }
-  std::erase_if(tried_at_, [](const auto& tried) { return Now() > tried.second + kSwapPause; });
-
+  std::vector<Panel::Seat> seats = seating_.Review(wanted(), node_.members());
+  WarnIfShort(seats.size());
+  if (seats.size() < wanted() || !own_seat_.ok()) seats.clear();
   const Member& self = node_.self;
-  std::vector<Panel::Seat> seats = {{node_.oath.process(), self.name, self.peer_address}};
-  for (const DeputyLink& link : chosen_) {
-    if (const auto& seat = link.seat()) seats.push_back(*seat);
-  }
-  const size_t enlisted = seats.size() - 1;
-  WarnIfShort(enlisted);
-  if (enlisted == 0 || enlisted < wanted()) seats.clear();
+  if (!seats.empty())
+    seats.insert(seats.begin(), {node_.oath.process(), self.name, self.peer_address});
   const std::lock_guard lock(mutex_);
   deputation_.Appoint(std::move(seats));
-  // A process keeps its one link while it is named, since a new one would begin its 30 s anew (D5).
-  leaving_.remove_if([this](const DeputyLink& link) {
-    return !link.seat() || !deputation_.Names(link.seat()->process);
-  });
-}
-
-std::optional<Member> Deputies::Spare(Instant before) const {
-  std::optional<Member> best;
-  for (Member& member : node_.members()) {
-    if (member.peer_address == node_.self.peer_address) continue;
-    const auto tried = tried_at_.find(member.peer_address);
-    const Instant tried_at = tried == tried_at_.end() ? kLongAgo : tried->second;
-    const auto is_it = [&](const DeputyLink& link) {
-      return link.member().peer_address == member.peer_address;
-    };
-    const bool linked = std::ranges::any_of(chosen_, is_it) || std::ranges::any_of(leaving_, is_it);
-    if (tried_at >= before || linked) continue;
-    before = tried_at;
-    best = std::move(member);
-  }
-  return best;
+  seating_.CloseUnnamed(deputation_);
 }
 
 void Deputies::WarnIfShort(size_t enlisted) {
-  if (enlisted >= wanted()) warn_at_ = Now() + kQuietTime;
+  // A cluster that is too small for a panel is not at fault.
+  if ((enlisted >= wanted() && own_seat_.ok()) || wanted() == 0 ||
+      node_.members().size() <= wanted()) {
+    warn_at_ = Now() + kQuietTime;
+  }
   if (Now() < warn_at_) return;
   warn_at_ = Now() + kWarningInterval;
-  spdlog::warn(
-      "the cluster is to have {} deputies, but only {} followers can serve, so fresh reads wait "
-      "for the store. A deputy needs a --cache-dir",
-      wanted(), enlisted);
+  const std::string why =
+      own_seat_.ok() ? fmt::format("only {} followers can serve. Their logs say why", enlisted)
+                     : "this leader cannot sit with them: " + own_seat_.error().message;
+  spdlog::warn("fresh reads wait for the store. The cluster is to have {} deputies, but {}",
+               wanted(), why);
 }
 
 // The panel vouches only while these looks succeed (D5). They also end the epoch if its gate was
@@ -239,12 +199,12 @@ Task<> Deputies::WatchGate() {
     co_await Sleep(kGateInterval);
     if (!sitting()) continue;
     const Instant began = Now();
-    ForEachLink(&DeputyLink::BeforeLook);
+    seating_.ForEachLink(&DeputyLink::BeforeLook);
     const Status open = co_await LookIn(node_.environment.storage, gate_);
     gate_closed_ = open.Is(ErrorCode::kExists);
     if (!open.ok()) continue;
     gate_open_at_ = began;
-    ForEachLink(&DeputyLink::OnGateOpen);
+    seating_.ForEachLink(&DeputyLink::OnGateOpen);
   }
   changed_.Notify();
 }

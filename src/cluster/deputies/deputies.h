@@ -1,20 +1,18 @@
 #pragma once
 
-#include <list>
-#include <map>
 #include <mutex>
 
 #include "base/async.h"
 #include "cluster/context/context.h"
-#include "cluster/deputies/deputy_link.h"
+#include "cluster/deputies/seating.h"
 #include "cluster/deputies/store_looks.h"
 #include "log/deputation.h"
 #include "log/epochs.h"
 
 namespace varve {
 
-// A leader's deputies. It keeps as many enlisted as the setting asks for, replaces those that are
-// slow or gone, and has them vouch. With too few, it names none, and the store answers.
+// A leader's deputies. It has the followers that Seating picks named in records, and has them
+// vouch. With too few, it names none, and the store answers.
 class Deputies {
  public:
   Deputies(NodeShared& node, GateId gate);
@@ -32,19 +30,15 @@ class Deputies {
   Task<Status> Look();
 
  private:
-  using Links = std::list<DeputyLink>;
-
   // The sitting panel, and a link to each of its deputies. Unset if one is missing.
   std::optional<std::pair<PanelId, std::vector<DeputyLink*>>> Sitting();
   // Gives whether all have vouched, and says so in `all` too.
   Task<bool> Gather(PanelId panel, std::vector<Future<std::optional<bool>>> answers,
                     int64_t question, Promise<bool> all);
   void OnRefused(PanelId panel);
+  Task<> TakeOwnSeat();
   Task<> KeepEnlisted();
-  void ForEachLink(void (DeputyLink::*step)());
   void Review();
-  // The live follower with no link that was tried longest ago, if that was before `before`.
-  std::optional<Member> Spare(Instant before) const;
   void WarnIfShort(size_t enlisted);
   Task<> WatchGate();
   size_t wanted() const;
@@ -53,9 +47,8 @@ class Deputies {
   const GateId gate_;
   mutable std::mutex mutex_;
   Deputation deputation_{gate_.epoch.number};  // The mutex guards only this.
-  Links chosen_;
-  Links leaving_;  // No longer chosen, but the last record sent still names them.
-  std::map<std::string, Instant> tried_at_;  // By address.
+  Seating seating_{*node_.environment.transport, node_.self, [this] { changed_.Notify(); }};
+  Status own_seat_ = Error{ErrorCode::kUnavailable, "its cache disk is slow"};
   bool gate_closed_ = false;
   Instant gate_open_at_ = Now();
   const std::shared_ptr<StoreLooks> looks_;

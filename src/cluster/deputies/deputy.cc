@@ -18,13 +18,6 @@ constexpr Duration kLedgerInterval = 1s;
 constexpr Duration kLongestIdle = 1min;
 constexpr Duration kWarningInterval = 10min;
 
-Task<Status> EnterLedger(NodeShared& node) {
-  Ledger* const ledger = node.environment.ledger;
-  if (ledger == nullptr) co_return Error{ErrorCode::kInvalid, "it has no --cache-dir"};
-  co_return co_await ledger->Enter(node.oath.process())
-      .OrAt(Now() + kDiskPatience, Error{ErrorCode::kUnavailable, "its cache disk is slow"});
-}
-
 class Deputy {
  public:
   explicit Deputy(NodeShared& node);
@@ -89,16 +82,14 @@ bool Deputy::Take(Caller& caller, const Bytes& message) {
 Task<> Deputy::AnswerSlowly(Caller& caller, ToDeputy request) {
   DeputyAnswer answer;
   if (const auto* dismiss = std::get_if<DismissPanel>(&request)) {
-    Ended ended = Ended::kUnknown;
-    if (IsSound(dismiss->panel)) ended = co_await DismissHere(node_, dismiss->panel);
-    answer = {.yes = ended == Ended::kCertainly, .probably = ended == Ended::kProbably};
+    if (IsSound(dismiss->panel)) answer = co_await DismissHere(node_, dismiss->panel);
   } else if (std::holds_alternative<AskForDate>(request)) {
     answer.store_date = co_await ReadStoreDate(*node_.environment.storage.store);
   } else {
     answer.yes = co_await TakeOffice();
   }
   caller.waiting = false;
-  Answer(caller, answer);
+  Answer(caller, std::move(answer));
 }
 
 Task<bool> Deputy::TakeOffice() {
@@ -120,22 +111,30 @@ void Deputy::Answer(Caller& caller, DeputyAnswer answer) const {
 
 }  // namespace
 
+Task<Status> EnterLedger(NodeShared& node) {
+  Ledger* const ledger = node.environment.ledger;
+  if (ledger == nullptr) co_return Error{ErrorCode::kInvalid, "it has no --cache-dir"};
+  co_return co_await ledger->Enter(node.oath.process())
+      .OrAt(Now() + kDiskPatience, Error{ErrorCode::kUnavailable, "its cache disk is slow"});
+}
+
 Task<> StayInLedger(NodeShared& node) {
   for (;; co_await Sleep(kLedgerInterval)) std::ignore = co_await EnterLedger(node);
 }
 
-Task<Ended> DismissHere(NodeShared& node, Panel panel) {
-  if (node.oath.Dismiss(panel)) co_return Ended::kCertainly;
-  Ended ended = Ended::kUnknown;
+Task<DeputyAnswer> DismissHere(NodeShared& node, Panel panel) {
+  DeputyAnswer answer{.yes = node.oath.Dismiss(panel)};
   Ledger* const ledger = node.environment.ledger;
-  if (ledger == nullptr) co_return ended;
+  if (answer.yes || ledger == nullptr) co_return answer;
   const Instant deadline = Now() + kDiskPatience;
   for (const Panel::Seat& seat : panel.seats) {
     const Ended holder = co_await ledger->HasEnded(seat.process).OrAt(deadline, Ended::kUnknown);
-    ended = std::max(ended, holder);
+    answer.yes |= holder == Ended::kCertainly;
+    if (holder == Ended::kProbably) answer.disks_of.push_back(seat.process);
   }
-  if (ended == Ended::kCertainly) REACHED("deputies.heir_spoke");
-  co_return ended;
+  if (answer.yes) REACHED("deputies.heir_spoke");
+  answer.probably = !answer.yes && !answer.disks_of.empty();
+  co_return answer;
 }
 
 Task<Done> ServeAsDeputy(NodeShared& node) {

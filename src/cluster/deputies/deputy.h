@@ -7,12 +7,15 @@
 
 namespace varve {
 
+// Enters this process in its ledger, if it has one that can serve.
+Task<Status> EnterLedger(NodeShared& node);
+
 // Keeps this process in its ledger, so that a later one can speak for it (D4), even if the cache
 // directory is emptied meanwhile.
 Task<> StayInLedger(NodeShared& node);
 
 // Gives up this process's seat. If it has none, says what its ledger shows of the seats' holders.
-Task<Ended> DismissHere(NodeShared& node, Panel panel);
+Task<DeputyAnswer> DismissHere(NodeShared& node, Panel panel);
 
 // Answers the leaders and candidates that dial PeerService::kDeputy. Run it on the `proofs`
 // executor. It ends only with that.

@@ -37,7 +37,7 @@ Future<std::optional<bool>> DeputyLink::Ask(PanelId panel) {
 void DeputyLink::Tick() {
   if (seat_ && !link_) Dial();
   if (!seat_ || !requests_.empty()) ++silent_ticks_;
-  late_ticks_ = late_ || Now() >= late_at() ? late_ticks_ + 1 : std::max(late_ticks_ - 1, 0);
+  late_ticks_ = late() ? late_ticks_ + 1 : std::max(late_ticks_ - 1, 0);
 }
 
 bool DeputyLink::gone() const {

@@ -38,6 +38,8 @@ class DeputyLink {
   bool takes_requests() const;
   // Its answers have been late for that much longer than they have spared the store a look.
   bool slow() const;
+  // The last answer was late, or the next one is.
+  bool late() const { return late_ || Now() >= late_at(); }
   // When the oldest request that is unanswered, or else the next, counts as late.
   Instant late_at() const;
 

@@ -38,6 +38,7 @@ Task<> Dismissal::AskAll(Panel panel) {
   if (panel_ != panel.id) {
     requests_.Cancel();
     asked_.clear();
+    disks_back_.clear();
     panel_ = panel.id;
     ended_ = Ended::kUnknown;
     gate_closed_at_.reset();
@@ -51,24 +52,32 @@ Task<> Dismissal::AskAll(Panel panel) {
 }
 
 Task<> Dismissal::Ask(Panel panel, size_t seat) {
-  Task<Ended> request = seat < panel.seats.size() ? AskPeer(panel, panel.seats[seat].peer_address)
-                                                  : DismissHere(node_.shared, panel);
-  const Ended ended = co_await request;
+  Task<DeputyAnswer> request = seat < panel.seats.size()
+                                   ? AskPeer(panel, panel.seats[seat].peer_address)
+                                   : DismissHere(node_.shared, panel);
+  const DeputyAnswer answer = co_await request;
   asked_.erase(seat);
-  if (ended == Ended::kProbably && !panel.lapses_after) co_return;
-  ended_ = std::max(ended_, ended);
-  if (ended == Ended::kCertainly) answered_.Notify();
+  if (answer.yes) {
+    ended_ = Ended::kCertainly;
+    co_return answered_.Notify();
+  }
+  if (!panel.lapses_after) co_return;
+  // One disk may be the image of a member that is suspended, whose clock will not count the wait.
+  const auto is_back = [this](ProcessId process) { return disks_back_.contains(process); };
+  disks_back_.insert(answer.disks_of.begin(), answer.disks_of.end());
+  if (std::ranges::all_of(panel.seats, is_back, &Panel::Seat::process)) {
+    ended_ = std::max(ended_, Ended::kProbably);
+  }
 }
 
-Task<Ended> Dismissal::AskPeer(Panel panel, std::string address) const {
-  if (address == node_.shared.self.peer_address) co_return Ended::kUnknown;
+Task<DeputyAnswer> Dismissal::AskPeer(Panel panel, std::string address) const {
+  if (address == node_.shared.self.peer_address) co_return {};
   const std::optional<Bytes> message = co_await AskOnce(
       *node_.shared.environment.transport, std::move(address), PeerService::kDeputy,
       Encode(ToDeputy(DismissPanel{std::move(panel)})), kAskPatience);
-  if (!message) co_return Ended::kUnknown;
+  if (!message) co_return {};
   const Result<DeputyAnswer> answer = Decode<DeputyAnswer>(*message);
-  if (answer.ok() && answer->yes) co_return Ended::kCertainly;
-  co_return answer.ok() && answer->probably ? Ended::kProbably : Ended::kUnknown;
+  co_return answer.ok() ? *answer : DeputyAnswer{};
 }
 
 void Dismissal::Complain(const Panel& panel) {
@@ -79,8 +88,8 @@ void Dismissal::Complain(const Panel& panel) {
   warned_at_ = Now();
   if (ended_ == Ended::kUnknown) return spdlog::warn("{}", WhyNoTakeover(NamesOf(panel.seats)));
   spdlog::warn(
-      "the last leader and its deputies ({}) do not answer. The disk of one is back after a reboot "
-      "or a move, but may be an image, so the next leader waits {:.0f} s in all before it begins",
+      "the last leader and its deputies ({}) do not answer. Their disks are back after a reboot "
+      "or a move, but may be images, so the next leader waits {:.0f} s in all before it begins",
       NamesOf(panel.seats), kTimeToOutwait / 1.0s);
 }
 

@@ -4,11 +4,12 @@
 
 #include "base/async.h"
 #include "cluster/context/context.h"
+#include "cluster/messages/deputies.h"
 
 namespace varve {
 
 // A candidate's side of D3 and D4. It has any one member give a panel up. Failing that, it outwaits
-// a panel of which a member has probably died.
+// a panel whose members' disks are all back, so that all have probably died.
 class Dismissal {
  public:
   explicit Dismissal(NodeContext& node) : node_(node) {}
@@ -21,13 +22,14 @@ class Dismissal {
  private:
   Task<> AskAll(Panel panel);
   Task<> Ask(Panel panel, size_t seat);
-  Task<Ended> AskPeer(Panel panel, std::string address) const;
+  Task<DeputyAnswer> AskPeer(Panel panel, std::string address) const;
   bool IsOver() const;
   void Complain(const Panel& panel);
 
   NodeContext& node_;
   PanelId panel_;
   Ended ended_ = Ended::kUnknown;
+  std::set<ProcessId> disks_back_;
   std::optional<Instant> gate_closed_at_;  // By this node, in whichever of its campaigns.
   Instant began_;
   Instant warned_at_ = kLongAgo;

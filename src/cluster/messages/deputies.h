@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <variant>
+#include <vector>
 
 #include "base/optional_fields.h"
 #include "layers/panel.h"
@@ -42,6 +43,8 @@ struct DeputyAnswer {
   bool probably = false;
   // For AskForDate: the date of a request that began after the question came, unless that failed.
   std::optional<Timestamp> store_date;
+  // With `probably`: that member.
+  std::vector<ProcessId> disks_of;
 };
 
 }  // namespace varve

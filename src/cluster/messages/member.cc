@@ -5,8 +5,9 @@
 #include <absl/strings/ascii.h>
 
 namespace varve {
+namespace {
 
-Status ValidateNodeName(std::string_view name) {
+Status ValidateName(std::string_view name, std::string_view kind) {
   constexpr size_t kMaxNameBytes = 64;
   const auto allowed = [](char c) {
     return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_';
@@ -14,10 +15,17 @@ Status ValidateNodeName(std::string_view name) {
   if (!name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, allowed)) {
     return kOk;
   }
-  return MakeError(
-      ErrorCode::kInvalid,
-      "{} is not a node name: use 1 to {} letters, digits, dots, dashes and underscores",
-      Quoted(name), kMaxNameBytes);
+  return MakeError(ErrorCode::kInvalid,
+                   "{} is not a {} name: use 1 to {} letters, digits, dots, dashes and underscores",
+                   Quoted(name), kind, kMaxNameBytes);
+}
+
+}  // namespace
+
+Status ValidateNodeName(std::string_view name) { return ValidateName(name, "node"); }
+
+Status ValidateZone(std::string_view zone) {
+  return zone.empty() ? kOk : ValidateName(zone, "zone");
 }
 
 }  // namespace varve

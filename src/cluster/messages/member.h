@@ -17,9 +17,12 @@ struct Member {
   bool may_lead = true;
   FormatNumber newest_format = NewestFormat();
   OptionalFields optional_fields;
+  std::string zone;  // Nodes that may all be lost at once share one. It may be empty.
 };
 
 // Names are 1 to 64 letters, digits, dots, dashes and underscores.
 Status ValidateNodeName(std::string_view name);
+// The same, but it may be empty.
+Status ValidateZone(std::string_view zone);
 
 }  // namespace varve

@@ -13,7 +13,9 @@ bool IsSound(const Forward& forward) {
       forward.proposals, [](const Proposal& proposal) { return Validate(proposal.command).ok(); });
 }
 
-bool IsSound(const Hello& hello) { return ValidateNodeName(hello.member.name).ok(); }
+bool IsSound(const Hello& hello) {
+  return ValidateNodeName(hello.member.name).ok() && ValidateZone(hello.member.zone).ok();
+}
 bool IsSound(const Probe& probe) {
   return varve::IsSound(probe.wall_time) && varve::IsSound(probe.cluster_time);
 }

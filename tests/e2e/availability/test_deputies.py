@@ -164,6 +164,10 @@ def test_an_image_of_a_live_members_disk_allows_no_stale_read(
         node.pause()
     shutil.copy(disk, image)
     stranger = cluster.add_node(wait=False, prefix=with_image(image, point), **cache)
+    # The leader's disk is not back.
+    wait_until(lambda: "run `varve takeover`" in stranger.log(), "a line in the log")
+    assert "claimed epoch" not in stranger.log()
+    varve("takeover", "--store", cluster.store, timeout=120)
     wait_until(lambda: "leads epoch" in stranger.log(), "a new leader", timeout=120)
     stranger.wait_until_ready()
     wait_until(lambda: stranger.call("SET", "k", "new"), "a write")

@@ -176,14 +176,53 @@ TEST_F(Dismissing, ARebootOfEverythingNeedsOnlyTime) {
   EXPECT_LE(cluster_.store().Names("epochs/").size(), claims + 2 * cluster_.nodes().size());
 }
 
-TEST_F(Dismissing, AnImageOfALiveMembersDiskAllowsNoStaleRead) {
+TEST_F(Dismissing, ImagesOfEveryLiveMembersDiskAllowNoStaleRead) {
+  // Each image needs a machine that a candidate asks, which is its own or one at a seat's address.
+  ASSERT_EQ(Outcome(other().Submit(Configure{.deputies = 1})), "OK");
+  cluster_.RunFor(1s);
+  AwaitPanel();
+  leader().CutOffFromStore();
+  CutOthersOffFrom(leader());
+  deputy(0).Kill();
+  deputy(0).BootFromDiskOf(deputy(0));
+  cluster_.Block(deputy(0), leader());
+  deputy(0).Start();
+  other().Kill();
+  other().BootFromDiskOf(leader());
+  other().Start();
+  cluster_.RunFor(kLongestVouching);
+  EXPECT_FALSE(AnOtherLeads());
+  cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", 6s);
+  other().Put("k", "new");
+  EXPECT_EQ(leader().Get("k"), "LAGGING");
+}
+
+TEST_F(Dismissing, AnImageOfOneMembersDiskAllowsNoStaleReadThoughEveryClockStood) {
   CutThePanelOff();
+  std::ranges::for_each(seated_, &TestNode::FreezeWithClock);
   other().Kill();
   other().BootFromDiskOf(deputy(0));
   other().Start();
-  cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", kTimeToOutwait + 4s);
-  other().Put("k", "new");
-  for (TestNode* member : seated_) EXPECT_EQ(member->Get("k"), "LAGGING");
+  cluster_.RunFor(kTimeToOutwait);
+  ExpectNobodyTakesOver();
+  std::ranges::for_each(seated_, &TestNode::Thaw);
+  cluster_.Heal();
+  cluster_.Put("k", "new");
+}
+
+TEST_F(Dismissing, AfterARebootOfThePanelTheLastDiskIsAwaited) {
+  for (TestNode* member : seated_) {
+    member->Kill();
+    member->BootFromDiskOf(*member);
+  }
+  deputy(0).Start();
+  deputy(1).Start();
+  cluster_.RunFor(kTimeToOutwait);
+  ExpectNobodyTakesOver();
+  EXPECT_THAT(Awaited(other()), testing::StartsWith(leader().name()));
+  leader().Start();
+  cluster_.RunFor(kTimeToOutwait + 4s);
+  EXPECT_EQ(other().Get("k"), "old");
 }
 
 TEST_F(Dismissing, ANameThatIsReusedIsNotEnough) {

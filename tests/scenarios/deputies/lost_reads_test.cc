@@ -48,6 +48,7 @@ TEST_F(SoundPanel, OutlastsAStoreWithRoomOnlyForAClaim) {
   cluster_.RunFor(2s);
   ExpectReadsToGoOn();
   store.SetCapacity(kGiB);
+  cluster_.RunFor(20s);
   cluster_.Put("k", "new");
 }
 
