@@ -83,6 +83,7 @@ Task<Status> ShowStatus(StatusOptions options) {
     Print(stdout, ToJson(report));
   } else {
     PrintTable(report);
+    for (const std::string& note : report.notes) PrintLine(stderr, "note: " + note);
   }
   if (report.problems.empty()) co_return kOk;
   co_return MakeError(ErrorCode::kUnavailable, "{}", fmt::join(report.problems, "; "));

@@ -42,6 +42,20 @@ void DiagnoseNode(const NodeReport& node, std::vector<std::string>& problems) {
   }
 }
 
+void NoteSlowReads(const client::Info& leader, ClusterReport& report) {
+  const std::string cause = leader.Text("varve_reads_slowed_by");
+  const int64_t wanted = leader.Integer("varve_deputies_wanted");
+  if (cause == "notafter") {
+    report.notes.emplace_back(
+        "fresh reads wait for the store, since some writes carry NOTAFTER. MAXTS slows no read");
+  } else if (cause == "seats") {
+    report.notes.push_back(
+        fmt::format("fresh reads wait for the store, since no deputies sit. That takes {} nodes, "
+                    "each with a --cache-dir on a lasting disk",
+                    wanted + 1));
+  }
+}
+
 void Diagnose(ClusterReport& report) {
   int leaders = 0;
   std::set<std::string> store_states;
@@ -58,7 +72,8 @@ void Diagnose(ClusterReport& report) {
       continue;
     }
     DiagnoseNode(node, report.problems);
-    if (node.info->Text("varve_role") == "leader") ++leaders;
+    if (node.info->Text("varve_role") == "leader" && ++leaders == 1)
+      NoteSlowReads(*node.info, report);
     if (awaited.empty()) awaited = node.info->Text("varve_awaited_nodes");
     if (!node.lagging()) store_states.insert(node.info->Text("varve_store"));
     // A node that has never been fresh has a lag that means nothing.
@@ -83,6 +98,7 @@ Json ToJson(const NodeReport& node) {
     return json;
   }
   json["role"] = node.info->Text("varve_role");
+  json["zone"] = node.info->Text("varve_zone");
   json["version"] = node.info->Text("varve_version");
   json["lagging"] = node.lagging();
   for (const std::string field :
@@ -107,6 +123,7 @@ std::optional<double> NodeReport::cache_hit_rate() const {
 std::string ToJson(const ClusterReport& report) {
   Json json = {{"healthy", report.problems.empty()},
                {"problems", report.problems},
+               {"notes", report.notes},
                {"now_ts", report.now.value},
                {"nodes", Json::array()},
                {"pins", report.pins ? Json::array() : Json()}};

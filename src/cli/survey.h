@@ -37,6 +37,8 @@ struct ClusterReport {
   Timestamp now;
   // Empty if there is one leader, and every node answers and is fresh, and writes commit.
   std::vector<std::string> problems;
+  // What makes a healthy cluster slower than its settings allow.
+  std::vector<std::string> notes;
 };
 
 // docs/command-line.md describes the fields.

@@ -170,6 +170,7 @@ void Node::AskForCheckpoint() {
 const Member& Node::self() const { return shared_->self; }
 const Tuning& Node::tuning() const { return shared_->tuning; }
 std::string Node::awaited() const { return shared_->awaited(); }
+bool Node::reads_await_date() const { return shared_->reads_await_date(); }
 Freezes& Node::freezes() const { return shared_->freezes; }
 ViewPtr Node::view() const { return shared_->views.Load(); }
 Allowance Node::allowance() const { return shared_->allowance(); }

@@ -53,6 +53,7 @@ class Node {
   std::vector<Member> recent_members() const;
   // As NodeShared::awaited.
   std::string awaited() const;
+  bool reads_await_date() const;
   Freezes& freezes() const;
   Allowance allowance() const;
   // Pickups since the node started.

@@ -1,8 +1,10 @@
 #include "custody/ledger.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 
 #include <mutex>
 #include <optional>
@@ -28,6 +30,7 @@ class LedgerFile {
 
   Status Enter(ProcessId self) {
     ASSIGN_OR_RETURN(const File directory, File::OpenDirectory(directory_, /*create=*/true));
+    RETURN_IF_ERROR(CheckLasting(directory));
     ASSIGN_OR_RETURN(const File* file, Lock(directory, O_CREAT));
     ASSIGN_OR_RETURN(const std::string line, LineFor(*file, self));
     ASSIGN_OR_RETURN(const std::string scope, ScopeOfLock(*file));
@@ -55,6 +58,18 @@ class LedgerFile {
   }
 
  private:
+  // A panel that is lost with its ledgers needs an operator, so such a node takes no seat.
+  Status CheckLasting(const File& directory) const {
+    struct statfs file_system{};
+    if (fstatfs(directory.fd(), &file_system) != 0) return SystemError("statfs", directory_);
+    const auto type = static_cast<uint32_t>(file_system.f_type);
+    if (type != OVERLAYFS_SUPER_MAGIC && type != TMPFS_MAGIC && type != RAMFS_MAGIC) return kOk;
+    return MakeError(
+        ErrorCode::kInvalid,
+        "{} is in memory or in a container's own layer, and would be lost with it: use a volume",
+        directory_);
+  }
+
   // The lock is given up only with a file that nobody can open again.
   Result<const File*> Lock(const File& directory, int flags) {
     if (locked_ && !locked_->Deleted()) return &*locked_;

@@ -100,9 +100,25 @@ void AddBudget(const Allowance& allowance, Section& varve) {
   }
 }
 
-const char* ReadProof(const Node& node, const View& view) {
-  if (view.leased && node.freezes().counted()) return "clock";
-  return view.panel ? "deputies" : "store";
+void AddProofs(const Node& node, const View& view, Section& varve) {
+  std::string_view proof = "store";
+  std::string_view slowed_by;
+  if (view.leased && node.freezes().counted()) {
+    proof = "clock";
+  } else if (!view.panel) {
+    slowed_by = view.state->settings.deputies > 0 ? "seats" : "";
+  } else if (node.reads_await_date()) {
+    slowed_by = "notafter";
+  } else {
+    proof = "deputies";
+  }
+  varve.Add("varve_read_proof", proof, "What this node's fresh reads wait for");
+  varve.Add("varve_reads_slowed_by", slowed_by, "Why that is the store, in spite of deputies");
+  varve.Add("varve_commit_proof", "store", "What the cluster's commits wait for");
+  const auto deputies =
+      view.panel ? std::span(view.panel->seats).subspan(1) : std::span<const Panel::Seat>();
+  varve.Add("varve_deputies", NamesOf(deputies, ","), "The deputies that the log names");
+  varve.Add("varve_deputies_wanted", view.state->settings.deputies, "The setting `deputies`");
 }
 
 std::string StoreState(const Service& service, const View& view) {
@@ -133,13 +149,11 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
     varve.Add("varve_restored_ts", origin->ts.value, "The timestamp of that backup");
   }
   varve.Add("varve_name", node.self().name, "This node's name");
+  varve.Add("varve_zone", node.self().zone, "This node's zone");
   varve.Add("varve_role", view->leading ? "leader" : "follower", "Whether this node leads");
   varve.Add("varve_leader", view->leadership->name, "The node that leads this epoch");
   varve.Add("varve_epoch", view->leadership->epoch.number, "Rises with each change of leader");
-  const auto deputies =
-      view->panel ? std::span(view->panel->seats).subspan(1) : std::span<const Panel::Seat>();
-  varve.Add("varve_read_proof", ReadProof(node, *view), "What this node's fresh reads wait for");
-  varve.Add("varve_deputies", NamesOf(deputies, ","), "The deputies that the log names");
+  AddProofs(node, *view, varve);
   varve.Add("varve_awaited_nodes", node.awaited(),
             "The last leader and its deputies, while this node needs one of them to take over");
   std::string reigns;

@@ -35,6 +35,10 @@ TEST_F(LedgerTest, HoldsTheProcessesThatHaveEnded) {
   EXPECT_EQ(Await(heir->HasEnded(3)), Ended::kUnknown);
 }
 
+TEST_F(LedgerTest, TakesNoEntryInMemory) {
+  EXPECT_THAT(Message(Await(LedgerIn("/dev/shm")->Enter(1))), testing::HasSubstr("use a volume"));
+}
+
 TEST_F(LedgerTest, HoldsNoProcessWhileOneRuns) {
   auto first = Entered(1);
   const auto second = LedgerIn(cache_.path());

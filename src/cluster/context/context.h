@@ -1,6 +1,7 @@
 // What a node's parts share, by the threads that may touch it.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -40,6 +41,9 @@ class NodeShared {
   // The names of a panel that keeps this node from taking over. Empty unless lately noted.
   std::string awaited() const;
   void NoteAwaited(std::string names);
+  // Whether a write with NOTAFTER has just sent fresh reads to the store, past the deputies.
+  bool reads_await_date() const { return Now() < reads_await_date_until_.load(); }
+  void NoteReadsAwaitDate() { reads_await_date_until_ = Now() + 1s; }
 
   const NodeEnvironment environment;
   const Member self;
@@ -60,6 +64,7 @@ class NodeShared {
   std::map<std::string, std::pair<Member, Instant>> left_;  // By name, with when each left.
   std::string awaited_;
   Instant awaited_at_ = kLongAgo;
+  std::atomic<Instant> reads_await_date_until_ = kLongAgo;
 };
 
 // What the node is doing just now: following or leading.

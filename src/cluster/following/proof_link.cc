@@ -76,6 +76,7 @@ void ProofLink::OnMessage(const Bytes& message) {
   }
   answered_ = true;
   least_spacing_ = answer->spacing;
+  if (answer->awaits_date) node_.shared.NoteReadsAwaitDate();
   if (!answer->tag) return;
   const Instant moment{Instant::duration(*answer->tag)};
   if (moment >= asked_at_) {

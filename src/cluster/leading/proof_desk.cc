@@ -85,6 +85,7 @@ bool ProofDesk::Answer(Asker& asker, Instant proved_at, Timestamp store_date) {
 
 void ProofDesk::Send(Asker& asker, ProofAnswer answer) const {
   answer.spacing = tuning_.spacing_per_follower * std::ssize(askers_);
+  answer.awaits_date = shared_.reads_await_date();
   asker.link->Send(Encode(answer));
 }
 
@@ -129,6 +130,7 @@ Task<> ProofDesk::Look() {
   ++looks_;
   // Deputies may have been frozen with this machine, so only the store shows a deadline's passing.
   const bool needs_date = !shared_.freezes.counted() && !due_writes_.AllowsUndatedProof();
+  if (needs_date) shared_.NoteReadsAwaitDate();
   const Status open = co_await (needs_date ? gate_.LookInStore() : gate_.Look());
   --looks_;
   wake_.Notify();

@@ -136,6 +136,7 @@ struct ProofAnswer {
   // The least time to leave between questions.
   Duration spacing{};
   OptionalFields optional_fields;
+  bool awaits_date = false;  // The leader's NodeShared::reads_await_date.
 };
 
 // These fail with kCorrupt unless a sound node could have sent the message.

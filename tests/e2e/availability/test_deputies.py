@@ -1,8 +1,10 @@
 """Deputies vouch for fresh reads in the store's place."""
 
+import json
 import shutil
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
@@ -54,6 +56,64 @@ def test_the_setting_decides_what_fresh_reads_wait_for(start_cluster):
         wait_until(lambda proof=proof: node.info()["varve_read_proof"] == proof, proof)
         assert node.call("SET", "k", count)
     assert cluster.leader().info()["varve_vouches"] > 0
+
+
+def notes(node):
+    return json.loads(varve("status", "--json", "--node", node.address, check=False).stdout)[
+        "notes"
+    ]
+
+
+def test_status_says_what_slows_fresh_reads(start_cluster):
+    cluster = start_cluster(2, deputies=2, lease=STEADY_LEASE, store_delay="20ms")
+    node = cluster.follower()
+    status = varve("status", "--node", node.address)
+    assert "no deputies sit. That takes 3 nodes" in status.stderr
+    assert (node.info()["varve_read_proof"], node.info()["varve_commit_proof"]) == ("store",) * 2
+
+    cluster.add_node(store_delay="20ms")
+    wait_until(lambda: node.info()["varve_read_proof"] == "deputies", "deputies")
+    assert notes(node) == []
+
+    done = threading.Event()
+
+    def write():
+        client = cluster.leader().client()
+        while not done.is_set():
+            client.execute_command(
+                "PUT", "k", "v", "NOTAFTER", client.execute_command("NOW") + 3_000_000
+            )
+
+    def is_slowed():
+        node.call("GET", "k")
+        info = node.info()
+        return (info["varve_read_proof"], info["varve_reads_slowed_by"]) == ("store", "notafter")
+
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(write)
+        try:
+            wait_until(is_slowed, "reads that wait for the store")
+            wait_until(lambda: is_slowed() and "NOTAFTER" in "".join(notes(node)), "a note")
+        finally:
+            done.set()
+        writing.result()
+    wait_until(
+        lambda: not is_slowed() and node.info()["varve_read_proof"] == "deputies", "deputies"
+    )
+
+
+def test_a_panel_outlives_the_loss_of_its_leaders_zone(start_cluster):
+    cluster = start_cluster(4, deputies=2, zone="a")
+    far = cluster.add_node(zone="b")
+    assert far.info()["varve_zone"] == "b"
+    wait_until(lambda: far in Panel(cluster).members, "a seat in each zone")
+    far.call("SET", "k", "old")
+    lost = [node for node in cluster.nodes if node is not far]
+    for node in lost:
+        node.pause()
+    for node in lost:
+        node.kill()
+    wait_for_value(far, b"old")
 
 
 def test_fresh_reads_outlast_a_stall_of_the_store(start_cluster, proxy, proxied_store):

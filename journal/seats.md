@@ -1,0 +1,42 @@
+# Who sits on a panel
+
+## The problem
+
+Deputies were to become the default on S3, so nobody would choose their price any more. Three findings stood in the way.
+
+| Finding | How it was known |
+| --- | --- |
+| The leader took the first followers by name. Names often begin with the zone. | Nine nodes in three zones: 17 of 81 panels lay in one zone, where chance gives 3. Losing it took an operator. |
+| A deputy that was late for 0.3 s gave way to any follower that had not been tried. | Sixteen loaded machines named 51 panels in five minutes. Over half of all vouches were late, and each change sent reads to the store until a record was confirmed. |
+| One disk that came back after a reboot let a candidate outwait the panel. | That disk may be an image. If the members were only suspended, with their clocks, they served stale reads once thawed, and no operator had said anything. |
+
+## Zones
+
+`Seating` ranks followers by when they were last tried, then by whether they add a zone, and then by lot. The first rank keeps a node that cannot serve from holding a seat empty, if it is alone in its zone.
+A new leader hears from its followers one by one, so its first choice is often poor. It therefore goes on looking for a follower that would add a zone, and enlists that one before it lets the other go.
+
+To infer zones from addresses was not built: subnets do not map to zones in any one way.
+
+## Slow seats
+
+Lateness is measured on the leader, and most of it under load was the leader's own, or common to all followers. No threshold on one deputy can tell that from a slow deputy.
+
+| Option | Verdict |
+| --- | --- |
+| A higher threshold, or a longer pause between changes | Still changes seats for nothing under load, and keeps a slow deputy for longer |
+| Ask every follower always, and rank them | Five times the messages on the leader's busiest path, with 15 followers |
+| **Ask one understudy the same questions for 2 s** | One more message, and only while a seat is slow. What both share cancels out. |
+
+The understudy must be late under a quarter as often as a holder that is late half of the time. `Seats.StayPutIfEveryFollowerIsAsSlow` names no new panel in 70 s.
+A deputy that is silent for 0.3 s still goes at once.
+
+## Reboots
+
+A candidate now outwaits a panel only once every seat's disk has spoken. In the model that wait ends nothing, as if every clock stood, and one image breaks no promise. `D4_EVERY_DISK` shows the old rule failing.
+So the leader must be in its ledger before it names a panel, which it did not wait for before.
+
+The price is an operator if all three machines reboot and one disk is lost, or if two come back at new addresses. Nodes without a leader know no other addresses. Notes in the store would cure the second, but need a new kind of object and its collection, and were not built.
+
+## Disks that do not last
+
+A ledger in memory or on an overlay is lost with its container, and three such losses need an operator. So such a node takes no seat, and a cluster of them behaves as one without deputies.
