@@ -11,8 +11,7 @@ constexpr Duration kLogPatience = 1s;
 constexpr Duration kLookInterval = 10ms;
 
 // A batch from before the failure may still arrive, and shows nothing of the store since.
-Task<bool> ShouldPutOff(const Checkpoint& previous, Warming warming) {
-  const Timestamp failed_at = warming.views->Load()->EstimateTime(Now()).ts;
+Task<bool> ShouldPutOff(const Checkpoint& previous, Warming warming, Timestamp failed_at) {
   const auto may_wait = [&] {
     const ViewPtr view = warming.views->Load();
     return view->applied_ts() <= failed_at && view->checkpoint->id() == previous.id() &&
@@ -29,7 +28,9 @@ Task<bool> ShouldPutOff(const Checkpoint& previous, Warming warming) {
 Task<> WarmForPickup(const Checkpoint& next, const Checkpoint& previous, Warming warming) {
   PAUSE_POINT("pickup.warming");
   if (co_await next.Warm(previous, warming.leisure)) co_return;
-  if (!co_await ShouldPutOff(previous, warming)) co_return;
+  // Only the first failure counts, since on a slow store every batch takes longer than the wait.
+  const Timestamp failed_at = warming.views->Load()->EstimateTime(Now()).ts;
+  if (!co_await ShouldPutOff(previous, warming, failed_at)) co_return;
   REACHED("pickup.put_off");
   // The older checkpoint serves on, so the tables that `next` replaces must stay on the disk.
   Cache& cache = *next.storage().cache;
@@ -39,7 +40,7 @@ Task<> WarmForPickup(const Checkpoint& next, const Checkpoint& previous, Warming
   both.erase(std::ranges::unique(both, {}, &Piece::object).begin(), both.end());
   cache.ExpectTables(std::move(both));
   while (!co_await next.Warm(previous)) {
-    if (!co_await ShouldPutOff(previous, warming)) break;
+    if (!co_await ShouldPutOff(previous, warming, failed_at)) break;
   }
   const CheckpointPtr adopted = warming.views->Load()->checkpoint;
   cache.ExpectTables((adopted->id() > next.id() ? *adopted : next).WholeTables());
