@@ -1,9 +1,9 @@
 # A thawed leader committed a write whose call had ended
 
-State: fixed for a loss that the store's clock shows, and deadlines of up to a minute
+State: fixed for a loss that the store's clock shows
 
 Cost: unless the leader's clock counts freezes, a write with `NOTAFTER` waits for one more request to the store, and so do the writes behind it. Clients report an unknown
-outcome 3 s later. If the store's clock alone leaps ahead, writes with nearer deadlines get `OVERLOADED` for about a minute.
+outcome 3 s later. While the store's clock is over 1.5 s ahead of the cluster's, writes with nearer deadlines get `OVERLOADED`.
 
 **Found by** an independent, model-made test of release 0.3.0. The guarantees had assumed it away.
 
@@ -14,12 +14,11 @@ outcome 3 s later. If the store's clock alone leaps ahead, writes with nearer de
 **Fix.** The leader reads the store's date after such a write has arrived. If the store's clock has lately gained on the cluster's, the deadline counts as that much earlier.
 
 **What failed.** The first version exempted a leader whose clock counts freezes. Seed 411 of the simulator then lost 11 s in a failover, with every node's wall clock set back. The loss now counts on any leader.
-The second exempted a cluster's first leader, which in seed 302213 began 13 s behind by a slow wall clock. Now a store whose clock is ahead costs a new cluster its near deadlines for a minute.
+The second exempted a cluster's first leader, which in seed 302213 began 13 s behind by a slow wall clock. Now a store whose clock is ahead costs a new cluster its near deadlines.
 
-**Still open.** If the cluster's clock never makes the loss up, it is forgotten after a minute, so a deadline that was set further ahead passes late. No fix keeps the other promises. Take two runs of a lone node. In one it is frozen with its wall clock for
+**Far deadlines.** Release 0.4.0 forgot a loss after a minute, even if the cluster's clock had not made it up, so a deadline that was set further ahead passed late. No fix is free. Take two runs of a lone node. In one it is frozen with its wall clock for
 an hour, and in the other the store's clock leaps by an hour. It reads the same in both. At any later time a write comes whose deadline is 6 s off. In the first run it may date from before the freeze, and must be
 refused. In the second it may be fresh. So the node must refuse such writes for good after one wrong clock, or let that one clock move the cluster's.
-A memory of a day was tried. A node whose store is 30 s fast then still refused a deadline of 5 s after two minutes, as it would every write of the Python client for that day.
+It now refuses them: a deadline counts as earlier by the store's whole lead. A node whose store is 30 s fast refuses every write of the Python client until that clock is set right.
 
-**Tests.** `LateLanding.IsRefusedByALeaderThatWasFrozenPastTheDeadline`, and `test_a_leader_that_was_frozen_with_its_clocks_refuses_a_write_from_before` in `tests/e2e/writes/test_deadlines.py`,
-whose case with a far deadline is expected to fail.
+**Tests.** `LateLanding.IsRefusedByALeaderThatWasFrozenPastTheDeadline`, `LoneClock.RefusesAFarDeadlineThatPassedInAFreeze`, and `test_a_leader_that_was_frozen_with_its_clocks_refuses_a_write_from_before` in `tests/e2e/writes/test_deadlines.py`.

@@ -52,7 +52,7 @@ void LostTime::Hear(Instant now, Duration lead) {
 
 Duration LostTime::most(const Timeline& timeline) const {
   const Duration heard = std::ranges::min(periods_, {}, &Period::lead).lead;
-  const Duration rise = lead_ - std::min(heard, LeastLead(timeline));
+  const Duration rise = lead_ - std::min({heard, LeastLead(timeline), Duration{}});
   return rise > kNoise ? rise + kDateGrain : Duration{};
 }
 

@@ -185,16 +185,7 @@ def test_a_setting_reaches_a_node_that_takes_no_deadline_for_it():
     assert [len(copy) for copy in relay.copies] == [6, 4]
 
 
-class LandedLateError(Exception):
-    pass
-
-
-LOSS_FORGOTTEN = pytest.mark.xfail(
-    strict=True, raises=LandedLateError, reason="lost time counts for only a minute"
-)
-
-
-@pytest.mark.parametrize(("ahead", "held"), [(2, 0), pytest.param(95, 75, marks=LOSS_FORGOTTEN)])
+@pytest.mark.parametrize(("ahead", "held"), [(2, 0), (95, 75)])
 def test_a_leader_that_was_frozen_with_its_clocks_refuses_a_write_from_before(
     start_cluster, connect, tmp_path, ahead, held
 ):
@@ -217,8 +208,7 @@ def test_a_leader_that_was_frozen_with_its_clocks_refuses_a_write_from_before(
         wire = connect(node)
         wire.send(write)
     wire.read()
-    if wait_until(lambda: node.call("GET", "k")) != b"old":
-        raise LandedLateError
+    assert wait_until(lambda: node.call("GET", "k")) == b"old"
 
 
 def test_an_import_that_fails_outwaits_the_commits_that_it_drops(tmp_path):

@@ -31,16 +31,33 @@ TEST_F(LoneClock, OpenBugShiftsDatesIfItIsOnlyALittleSlow) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, testing::AnyOf("old", "ERR")), "new");
 }
 
-TEST_F(LoneClock, OpenBugRefusesShortDeadlinesAtFirstIfTheStoreIsFast) {
+// A freeze of the node with its clocks would look the same.
+TEST_F(LoneClock, RefusesShortDeadlinesUntilAFastStoreIsSetRight) {
   TestNode& node = StartBehindTheStore(30s);
-  const auto book = [&] {
+  const auto book = [&](Duration left) {
     Commit commit = Write(OpKind::kPut, "k", "booked");
-    commit.not_after = node.Now() + 5s;
+    commit.not_after = node.Now() + left;
     return Outcome(node.Submit(commit));
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(book(), "OK"), "OVERLOADED");
   cluster_.RunFor(2min);
-  EXPECT_EQ(book(), "OK");
+  EXPECT_EQ(book(5s), "OVERLOADED");
+  EXPECT_EQ(book(35s), "OK");
+  cluster_.store().StepWallClock(-30s);
+  cluster_.RunFor(2s);
+  EXPECT_EQ(book(5s), "OK");
+}
+
+TEST_F(LoneClock, RefusesAFarDeadlineThatPassedInAFreeze) {
+  TestNode& node = StartBehindTheStore(0s);
+  Commit commit = Write(OpKind::kPut, "k", "late");
+  commit.not_after = node.Now() + 5min;
+  node.FreezeWithClock();
+  cluster_.RunFor(6min);
+  node.StepWallClock(-6min);
+  node.Thaw();
+  cluster_.RunFor(2min);
+  EXPECT_EQ(Outcome(node.Submit(commit)), "OVERLOADED");
+  EXPECT_EQ(node.Get("k"), "old");
 }
 
 }  // namespace
