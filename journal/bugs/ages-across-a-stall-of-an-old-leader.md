@@ -1,8 +1,8 @@
 # An age shows a write too soon, across a stall under a leader of 0.3.0
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: ages that reach back to a leader of 0.3.0 or earlier get `ERR`
 
 **Found by** a model-made test of a rolling upgrade, with the store frozen for 4 s.
 
@@ -13,7 +13,6 @@ After one term of an old node 97 were, by up to 3.98 s. Dates from then are refu
 **Cause.** 0.3.0 does not log that a batch was late. A new follower that saw it forgets it once the batch counts as dated, and any other node has only the log.
 Nor does 0.3.0 know the calendar, so it drops the lines of earlier leaders from the state. An age takes a time with no lines for one with no late writes.
 
-**No fix was tried,** for lack of time. Only refusing every age from before the upgrade would be right on every node, and programs that follow 0.3.0's manual read those.
+**Fix.** An age from before the calendar's first line is refused. A cluster that 0.4.0 or a later release made has a line from its start.
 
-**Tests.** `AgesUnderRelease030.OpenBugShowAStalledWriteTooSoon` shows the forgetting in one View, with no old node.
-`ExactDates.OpenBugAgesShowAnEarlierStalledWriteTooSoonAfterATermOfRelease030` takes the calendar from the View of a cluster that has had a stall.
+**Test.** `ExactDates.AgesFromBeforeTheFirstLineAreRefused`.

@@ -15,4 +15,4 @@ Cost: none yet
 | One fast clock at a `restore` leaves timestamps ahead of the date for 200 times its error. | It may be the only right one, and the old cluster may have used every timestamp up to it. | `test_a_fast_clock_at_a_restore_leaves_no_timestamp_ahead` |
 | On a store that lists whole seconds, as Amazon's does, dates get `ERR` from a leader's last undated commits until up to 1 s after them. That is about 2 s after a crash of every node, and less if the successor was following. | [No evidence](../exact-dates.md#whole-seconds-cannot-be-exact) tells a crash from a short freeze and a crash. | `OpenBugAreRefusedBesideACrashIfTheStoreListsWholeSeconds` |
 
-The first is not limited to 0.5 s if the record landed in time, its leader logged no confirmation, and [the next leader was not in touch](unconfirmed-write-dated-by-its-landing.md).
+Dates are also refused if a leader dies [without logging a write's confirmation](../dates-in-doubt.md).

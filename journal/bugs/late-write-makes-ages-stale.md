@@ -23,6 +23,7 @@ A prompt batch also no longer continues a line that is a second later than itsel
 | Log a shorter delay | Disputed dates need the true one. |
 | Make the successor step its clock by the delay | It learns the delay from a listing, after its clock has started. |
 
-**What is left,** on paper. If the clocks are also too far apart to prove the loss, an age that points into the time with no leader may still leave the late write out.
+**Since 0.5.0** such a batch [is in doubt](../dates-in-doubt.md) until the next leader's first timestamp, and `ResumedAfter` is gone. An age leaves it out only while that keeps within the 5 s,
+which also ends a case that was left on paper: clocks too far apart to prove the loss.
 
 **Tests.** `LateWriteUnderAFastClock.*` and `LateLine.*`, which all fail without the fix. The seed passes with it on the same schedule. It was not tried on real processes.

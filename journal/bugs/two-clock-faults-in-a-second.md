@@ -14,7 +14,7 @@ Cost: after a long freeze of the leader, short ages wait about 1 s
 
 ## What no server can tell
 
-Let the store's clock stop with the leader's machine for 30 s. The leader thaws, writes and dies, and the store's clock is set right. Now take a run in which the leader writes and dies at once,
+Let the store's clock stop with the leader's machine for 30 s. The leader thaws, writes, logs the confirmation and dies, and the store's clock is set right. Now take a run in which the leader writes and dies at once,
 and nobody can reach the store for 30 s. The log, the records' dates and all later readings are the same, though the write came 30 s earlier. To refuse dates in both would refuse them after every
 outage. So the guarantees assume that the store's clock does not stop with the leader's. If the leader lives for another second, most nodes' clocks show the freeze.
 `DisputedDates.OpenBugShowALaterWriteIfTheStoresClockStoppedWithItsLeaders` is the first run.

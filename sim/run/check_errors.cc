@@ -10,6 +10,9 @@ constexpr int kSamples = 8;
 // A leader counts a node as live for this long after hearing from it.
 constexpr Duration kLiveWithin = 1s;
 
+// A node knows the moment that an age names to within the store's whole second, and as much again.
+constexpr Duration kAgeDoubt = 2 * kClockTolerance;
+
 // Other checks judge these against the state of the cluster.
 bool IsVerdict(const Operation& operation) {
   if (operation.Is(ErrorCode::kConflict) || operation.Is(ErrorCode::kInvalid) ||
@@ -48,6 +51,7 @@ class ErrorChecker {
     const WorldTime began = Began(operation);
     if (!operation.error || IsVerdict(operation) || IsTooLarge(operation)) return;
     if (operation.presumed_late()) return;  // CheckWrites holds it to the truth.
+    if (IsAgeInDoubt(operation)) return;
     if (IsFailedHandover(operation)) return CheckHandover(operation);
     if (operation.Is(ErrorCode::kCorrupt)) CheckDamage(operation, began);
     const ErrorRule* closest = nullptr;
@@ -104,6 +108,19 @@ class ErrorChecker {
              MemoryBudget(plan_.nodes[i].buffer_bytes).room();
     }
     return false;
+  }
+
+  // An age is refused if it falls before a takeover, and so long after a write whose confirmation
+  // was never logged that to leave it out could make the answer over kMaxLag too old.
+  bool IsAgeInDoubt(const Operation& operation) const {
+    if (!operation.Is(ErrorCode::kInvalid) || !operation.when()) return false;
+    if (!operation.error->message.starts_with("the log does not show")) return false;
+    const Duration age = operation.when().value().ago;
+    return std::ranges::any_of(history_.doubts, [&](const auto& doubt) {
+      const WorldTime sent = truth_.LastMomentAtOrBefore(doubt.first).value_or(0s);
+      return sent + kMaxLag - kAgeDoubt <= operation.answered - age &&
+             operation.sent - age - kAgeDoubt <= doubt.second.seen;
+    });
   }
 
   // When the request's troubles may have begun. Call it for every request, in order.

@@ -9,6 +9,9 @@ namespace {
 // The timeline knows no better than this what the clock had gained by a timestamp.
 constexpr Duration kGainGrain = 100ms;
 
+// A date or an age may show a write this long before LATEST does.
+constexpr Duration kSoonestShown = kLongestUnderWay * 103 / 100 + kClockGrain;
+
 // Two clocks differ by 2% at most, and the cluster's may be slewed by 0.5%.
 Duration WithDrift(WorldTime time) { return std::chrono::ceil<Duration>(time * 103 / 100); }
 
@@ -52,7 +55,7 @@ class ReadChecker {
   void CheckAge(Duration age, Timestamp ts) {
     // The latest that the node can have taken the time to be. A state lasts until the next lands.
     const Duration held = HeldAfter(ts);
-    const Timestamp clock = ts + held + age;
+    const Timestamp clock = PastDoubt(ts, ts + held) + age;
     if (held > 0s) CheckHold(ts, ts + held);
     // What the clock gained is no time, and to count it would make the read too young. Between
     // steps it gains by slews alone.
@@ -71,6 +74,8 @@ class ReadChecker {
     Expect(ts + age <= MostClock(operation_->answered), "a read by age is at least that old");
     Expect(ts <= truth_.UpperBound(operation_->answered - age * 99 / 100 + kClockGrain),
            "a read by age is at least that old, in true time");
+    Expect(!truth_.LatestLacked(ts, operation_->answered - age * 99 / 100 + kSoonestShown),
+           "an age shows no write long before LATEST did");
     // A node that is cut off counts on from its last news, which will do while it has that age.
     const WorldTime fresh = operation_->sent - kMostStaleness;
     bool in_time = false;
@@ -82,12 +87,19 @@ class ReadChecker {
            "a read by age is at most 5 s older than that, in true time");
   }
 
+  // An age may stop short of a write in doubt, if it falls before the next leader's start.
+  Timestamp PastDoubt(Timestamp ts, Timestamp held_until) const {
+    const auto doubt = history_.doubts.upper_bound(ts);
+    if (doubt == history_.doubts.end() || doubt->first > held_until + 1us) return held_until;
+    return std::max(held_until, doubt->second.until);
+  }
+
   Duration HeldAfter(Timestamp ts) const {
     const auto hold = history_.holds.find(ts);
     Duration held = hold == history_.holds.end() ? 0s : hold->second - ts;
     if (auto run = history_.late_runs.upper_bound(ts);
         run != history_.late_runs.begin() && ts < (--run)->second.until) {
-      held = std::max(held, std::min(ts + run->second.held, run->second.end) - ts);
+      held = std::max(held, run->second.held);
     }
     return held;
   }
@@ -232,6 +244,9 @@ void CheckDates(History& history, const Truth& truth) {
     if (ts && *ts > truth.UpperBound(when + kClockGrain - hidden.least)) {
       history.Violate("the date at {} ns gave {}, which is too new by {} us", when.count(), *ts,
                       (*truth.LastMomentAtOrBefore(*ts) - when) / 1us);
+    }
+    if (ts && truth.LatestLacked(*ts, when + kSoonestShown - hidden.least)) {
+      history.Violate("the date at {} ns gave {}, before LATEST did", when.count(), *ts);
     }
     if (ts && *ts < truth.LowerBound(when - hidden.most)) {
       history.Violate("the date at {} ns gave {}, which is too old", when.count(), *ts);

@@ -114,6 +114,7 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kUnavailable, "no new checkpoint", kWriter, lag, 2 * kMaxLag - kLongestHeartbeat,
        2 * kMaxLag},
       {Code::kInvalid, "no age can be counted", kReader, {kTimeInDoubt}},
+      {Code::kInvalid, "the log does not show", kReader, {kTimeInDoubt}},
       {Code::kFull, "", kWriter, {kStoreFull}},
       OrPlace({Code::kCorrupt, "log/", kAny, {kLogGarbled}}),
       OrPlace({Code::kCorrupt, ".start", kAny, {kLogGarbled}}),

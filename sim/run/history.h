@@ -151,7 +151,12 @@ struct DateSighting {
 struct LateRun {
   Timestamp until;
   Duration held{};
-  Timestamp end;  // All had landed when the clock said this.
+};
+
+// Batches whose leader never logged their confirmation.
+struct Doubt {
+  Timestamp until;  // The next leader began here.
+  WorldTime seen;   // It had begun by then.
 };
 
 struct History {
@@ -174,6 +179,7 @@ struct History {
   // By the timestamp before each batch that landed late, what the clock said as it took effect.
   std::map<Timestamp, Timestamp> holds;
   std::map<Timestamp, LateRun> late_runs;  // By where they begin.
+  std::map<Timestamp, Doubt> doubts;       // By where they begin.
   // When each step was sent to the log, since its leader may die before it is seen.
   std::vector<WorldTime> step_times;
   // What the clock had gained by some of its timestamps: as far as was dated by then, and in all.

@@ -70,7 +70,7 @@ Machine& Stage::CurrentMachine() {
 
 void Stage::NoteBranch(std::string_view branch) {
   // A node may learn better between two looks.
-  if (branch == "read.leaves_out_late_write" && CurrentMachine().serving()) {
+  if (branch.starts_with("read.leaves_out_") && CurrentMachine().serving()) {
     NoteHolds(*CurrentMachine().view());
   }
   if (branch == "cache.fill_awaits_pace") ++paced_fills_[&Process::Current()];
@@ -172,18 +172,17 @@ void Stage::NoteHolds(const View& view) {
   }
   const ClusterState& state = *view.state;
   for (const Calendar::Line& line : state.calendar.lines) {
-    if (line.held == 0s) continue;
-    const Timestamp until = state.calendar.LateUntil(line, view.dated_ts);
-    const auto next = std::ranges::lower_bound(state.reigns, until, {}, &Reign::after_ts);
-    Timestamp end = Timestamp::Max();
-    if (next != state.reigns.end()) {
-      const auto [led_by, lost] = state.timeline.ResumedAfter(next->after_ts);
-      end = std::min(led_by, std::max(next->after_ts, until + line.held - lost));
+    if (line.blur > 0s) {
+      Doubt& doubt =
+          history.doubts.try_emplace(line.from, Doubt{.seen = world().now()}).first->second;
+      doubt.until = std::max(doubt.until, line.until + line.blur);
     }
-    hold(line.from, std::min(line.anchor + line.held, end));
+    if (line.held == 0s || line.blur > 0s) continue;
+    const Timestamp until = state.calendar.LateUntil(line, view.dated_ts);
+    hold(line.from, line.anchor + line.held);
     if (line.disputed) continue;
     LateRun& run = history.late_runs[line.anchor];
-    run = {std::max(run.until, until), line.held, std::max(run.end, end)};
+    run = {std::max(run.until, until), line.held};
   }
 }
 

@@ -17,6 +17,11 @@ Truth::Truth(const History& history) {
     Timestamp& newest = answered_[operation.answered];
     newest = std::max(newest, operation.ts().value_or(Timestamp{}));
   }
+  least = Timestamp::Max();
+  for (const Operation& operation : std::views::reverse(history.operations)) {
+    if (!operation.ok() || operation.when() != When::Latest()) continue;
+    latest_[operation.sent] = least = std::min(least, operation.ts().value_or(least));
+  }
   Timestamp greatest;
   for (auto& [when, ts] : answered_) ts = greatest = std::max(greatest, ts);
 }
@@ -59,6 +64,11 @@ std::optional<WorldTime> Truth::FirstSightAfter(Timestamp ts) const {
       answered_, [&](const auto& answer) { return answer.second >= next->first; });
   if (sight == answered_.end()) return std::nullopt;
   return sight->first;
+}
+
+bool Truth::LatestLacked(Timestamp ts, WorldTime when) const {
+  const auto later = latest_.upper_bound(when);
+  return later != latest_.end() && States(later->second, ts).size() > 1;
 }
 
 }  // namespace varve::sim

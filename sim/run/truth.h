@@ -27,6 +27,8 @@ class Truth {
   std::optional<WorldTime> LastMomentAtOrBefore(Timestamp ts) const;
   // When a client was first given a timestamp that covers a commit after `ts`.
   std::optional<WorldTime> FirstSightAfter(Timestamp ts) const;
+  // Whether a LATEST read that was sent after `when` lacked a commit up to `ts`.
+  bool LatestLacked(Timestamp ts, WorldTime when) const;
 
  private:
   Oracle oracle_;
@@ -36,6 +38,8 @@ class Truth {
   std::map<WorldTime, Timestamp> answered_;
   // The least timestamp of a commit first sent from each moment on.
   std::map<WorldTime, Timestamp> unsent_;
+  // The least timestamp of a LATEST read that was sent from each moment on.
+  std::map<WorldTime, Timestamp> latest_;
 };
 
 }  // namespace varve::sim

@@ -1,5 +1,6 @@
 #include "layers/calendar.h"
 
+#include <array>
 #include <cmath>
 #include <ranges>
 #include <span>
@@ -63,7 +64,7 @@ void Slope(const Line& last, const BatchDates& batch, Line& next) {
 }
 
 bool Continues(const Line& last, const BatchDates& batch, const Line& next) {
-  if (last.disputed || batch.disputed) return false;
+  if (last.disputed || batch.disputed || last.blur + next.blur > 0s) return false;
   // A clock that has lost the time of a delay can put prompt batches on the late one's line.
   if (last.held > batch.acknowledged_after - batch.sent_by + 2 * kLongestUnderWay) return false;
   const bool detour_ends = last.lead != 0s && next.lead == 0s && batch.sent_by >= -kJitter &&
@@ -125,7 +126,7 @@ void MakeRoom(std::vector<Line>& lines) {
 
 bool ShareADispute(const Line& last, const Line& next) {
   return last.disputed && next.disputed && !last.IsQuiet() && !next.IsQuiet() && next.held == 0s &&
-         next.from < last.until + kShortestQuiet;
+         last.blur == 0s && next.from < last.until + kShortestQuiet;
 }
 
 // The timestamps that hold the state at one date, both ends included.
@@ -171,7 +172,7 @@ Timestamp Calendar::Line::DateOf(Timestamp ts) const {
 }
 
 Line Calendar::Line::Through(const BatchDates& batch) {
-  Line line{.from = batch.first, .anchor = batch.last, .until = batch.last};
+  Line line{.from = batch.first, .anchor = batch.last, .until = batch.last, .blur = batch.blur};
   const Duration under_way = batch.acknowledged_after - batch.sent_by;
   // A later batch on this line is shown from its first commit, which is this long before its close.
   const Duration open = batch.last - batch.first;
@@ -179,7 +180,9 @@ Line Calendar::Line::Through(const BatchDates& batch) {
   const Duration margin = std::max(kLongestUnderWay - open, kLongestUnderWay / 10) / 2;
   if (batch.disputed) {
     line.disputed = true;
-    if (under_way > kLongestUnderWay && !line.IsQuiet()) {
+    if (batch.blur > 0s) {
+      line.held = batch.blur;
+    } else if (under_way > kLongestUnderWay && !line.IsQuiet()) {
       line.held = under_way - kLongestUnderWay / 2;
     } else if (under_way > 0s && open > kLongestUnderWay / 2) {
       // It stayed open behind a late batch, which has left no line if it had no commits.
@@ -217,6 +220,7 @@ bool Calendar::Add(const BatchDates& batch) {
       const Duration least = std::min(last.lead - last.doubt, next.lead - next.doubt);
       last.lead = std::max(last.lead, next.lead);
       last.doubt = last.lead - least;
+      last.blur = Blur(std::array{last, next});
       last.until = batch.last;
       return true;
     }
@@ -287,21 +291,20 @@ Result<Timestamp> Calendar::AtDate(Timestamp date, const Timeline& timeline, Tim
   return Undated();
 }
 
-Timestamp Calendar::InEffectAt(Timestamp ts, Timestamp dated_ts, Timestamp landed_ts) const {
+Timestamp Calendar::InEffectAt(Timestamp ts, Timestamp dated_ts) const {
   for (const Line& line : lines) {
     if (line.held == 0s || ts < line.from) continue;
-    const Timestamp until = LateUntil(line, dated_ts);
-    if (until <= landed_ts) continue;
     if (ts < line.anchor + line.held) return line.from - 1us;
-    if (ts - line.held < until) return ts - line.held;
+    if (ts - line.held < LateUntil(line, dated_ts)) return ts - line.held;
   }
   return ts;
 }
 
-bool Calendar::IsBlurred(Timestamp ts) const {
-  return std::ranges::any_of(lines, [ts](const Line& line) {
+std::optional<Timestamp> Calendar::BlurredFrom(Timestamp ts) const {
+  const auto blurred = std::ranges::find_if(lines, [ts](const Line& line) {
     return line.blur > 0s && line.from <= ts && ts < line.until + line.blur;
   });
+  return blurred == lines.end() ? std::nullopt : std::optional(blurred->from);
 }
 
 Timestamp Calendar::LateUntil(const Line& line, Timestamp dated_ts) const {

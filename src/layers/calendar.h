@@ -35,6 +35,7 @@ struct BatchDates {
   Duration acknowledged_after{};
   // The clocks disagreed, so the bounds give only the time between them.
   bool disputed = false;
+  Duration blur{};  // As in a line.
 };
 
 // Straight lines that pass between the bounds of every batch up to the log's `dated_ts`. While the
@@ -63,8 +64,8 @@ struct Calendar {
     // It says only where commits lie, and the timeline bounds their dates.
     bool disputed = false;
     OptionalFields optional_fields;
-    // Set if it stands for several lines, of which some were held. Those had all taken effect this
-    // long after `until`, and no more is known of when.
+    // Its batches may have been late. They had all taken effect this long after `until`, and no
+    // more is known of when: their leader never logged it, or the line stands for several.
     Duration blur{};
   };
 
@@ -85,13 +86,13 @@ struct Calendar {
                            Timestamp dated_ts) const;
 
   // The newest timestamp whose commits had taken effect when the cluster's clock said `ts`. It
-  // knows of no late commit above `dated_ts`. The batches up to `landed_ts` had, however late.
-  Timestamp InEffectAt(Timestamp ts, Timestamp dated_ts, Timestamp landed_ts = {}) const;
+  // knows of no late commit above `dated_ts`, or in a blur.
+  Timestamp InEffectAt(Timestamp ts, Timestamp dated_ts) const;
   // Where the last of a line's late batches ends.
   Timestamp LateUntil(const Line& line, Timestamp dated_ts) const;
 
-  // Whether joined lines hide which late commits had taken effect when the clock said `ts`.
-  bool IsBlurred(Timestamp ts) const;
+  // The oldest commit of which a blur hides whether it had taken effect when the clock said `ts`.
+  std::optional<Timestamp> BlurredFrom(Timestamp ts) const;
 
   // Drops what is below the horizon.
   void Forget(Timestamp horizon);

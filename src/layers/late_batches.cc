@@ -7,12 +7,7 @@ namespace varve {
 void LateBatches::HearLeader(ClusterTime now, Slot confirmed,
                              const std::vector<LateConfirmation>& late) {
   for (Entry& entry : entries_) {
-    if (entry.slot <= confirmed_) {
-      // A deposed leader may have vouched for a View that lacked it.
-      entry.latest = std::min(entry.latest, now.ts);
-      entry.earliest = std::min(entry.earliest, now.ts);
-      continue;
-    }
+    if (entry.slot <= confirmed_) continue;
     const auto word = std::ranges::lower_bound(late, entry.first, {}, &LateConfirmation::last);
     if (entry.slot > confirmed) {
       entry.earliest = std::max(entry.earliest, now.steady() + entry.gained);
@@ -31,7 +26,7 @@ void LateBatches::HearLeader(ClusterTime now, Slot confirmed,
 void LateBatches::EndEpoch() {
   for (Entry& entry : entries_) {
     if (entry.slot <= confirmed_) continue;
-    entry.latest = std::max(entry.earliest, std::min(entry.latest, entry.landed_by));
+    if (!entry.IsPrompt()) entry.latest = Timestamp::Max();
     confirmed_ = entry.slot;
   }
 }

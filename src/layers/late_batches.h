@@ -20,8 +20,6 @@ class LateBatches {
     // It took effect between these two.
     Timestamp earliest;
     Timestamp latest = Timestamp::Max();
-    Timestamp landed_by = Timestamp::Max();
-    Instant lacked_at = kLongAgo;  // This node was then current without it.
 
     bool IsPrompt() const { return latest <= first + kLongestUnderWay; }
   };
@@ -34,7 +32,7 @@ class LateBatches {
   // When its clock said `now`, the leader had confirmed just the slots up to `confirmed`. Since its
   // last word, only those in `late` had taken over kLongestUnderWay.
   void HearLeader(ClusterTime now, Slot confirmed, const std::vector<LateConfirmation>& late);
-  // No more word will come, so a batch counts from its landing, as it will in the calendar.
+  // No more word will come, so what may have been late is in doubt until the calendar covers it.
   void EndEpoch();
   // Drops what the calendar covers.
   void Forget(Timestamp dated_ts);

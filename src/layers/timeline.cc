@@ -166,14 +166,14 @@ bool Timeline::LacksNothing(Timestamp ts, Timestamp date) const {
 }
 
 Result<Timestamp> Timeline::AtAge(Duration age, ClusterTime now, Timestamp store_date,
-                                  Timestamp dated_ts) const {
+                                  Timestamp dated_ts, Timestamp newest) const {
   const Span& last = spans.back();
   // Without any step that is not logged yet, so that the last span's lower bounds hold for it.
   const Timestamp present = now.steady() - last.steady.most;
   const Timestamp unstepped =
       now.ts - age - std::min(age / kSlewDivisor, now.gained - stepped.gained);
   Duration leaps{};
-  const Found found = Newest(spans, [&](const Span& span) {
+  const auto old_enough = [&](const Span& span) {
     const Timestamp by_steady = now.steady() - span.steady.most - age;
     if (unstepped >= stepped.ts) return std::max(unstepped, by_steady);
     // Time with no leader counts only as far as the nodes' clocks and the store's both prove it.
@@ -181,7 +181,9 @@ Result<Timestamp> Timeline::AtAge(Duration age, ClusterTime now, Timestamp store
     const Duration unproved =
         std::max({{}, span.date.most - last.date.least, span.store.most - last.store.least});
     return std::max(by_steady, present - leaps - unproved - age);
-  });
+  };
+  const Found found =
+      Newest(spans, [&](const Span& span) { return std::min(old_enough(span), newest); });
   // Such a step may have followed the nodes' clocks, and says nothing of the store's.
   const Timestamp date = std::max(present + last.date.most, now.ts + std::min(last.date.most, {}));
   const Duration by_nodes = date - (found.missed + found.span->date.most);
@@ -190,7 +192,7 @@ Result<Timestamp> Timeline::AtAge(Duration age, ClusterTime now, Timestamp store
   const Duration by_store = store_date + 1s - (missed + found.span->store.least);
   const bool store_set_back = store_date + kMaxLag < present + last.store.least;
   if (leaps < kMaxLag && std::max(by_nodes, by_store) <= age + kMaxLag && !store_set_back) {
-    return found.Toward(unstepped);
+    return std::min(found.Toward(unstepped), newest);
   }
   if (store_set_back || store_date > present + last.store.most + kClockTolerance) return NotYet();
   return Error{ErrorCode::kInvalid,
@@ -200,15 +202,6 @@ Result<Timestamp> Timeline::AtAge(Duration age, ClusterTime now, Timestamp store
 
 Timestamp Timeline::Outlived(Duration time, ClusterTime now) const {
   return Newest(spans, [&](const Span& span) { return now.steady() - time - span.steady.most; }).ts;
-}
-
-Timeline::Resumption Timeline::ResumedAfter(Timestamp after_ts) const {
-  const auto next = std::ranges::upper_bound(spans, after_ts, {}, &Span::from);
-  if (next == spans.end()) return {};
-  if (next == spans.begin() || next[-1].until > after_ts) return {.led_by = next->from};
-  const Duration lost =
-      std::min(next->date.least - next[-1].date.most, next->store.least - next[-1].store.most);
-  return {next->from, std::max(lost, {})};
 }
 
 void Timeline::Forget(Timestamp horizon) { ForgetBelow(spans, horizon); }

@@ -86,20 +86,12 @@ struct Timeline {
   // The newest timestamp that is certainly `age` old, once the cluster's clock has reached `now`,
   // and the store's says `store_date`, in whole seconds or better. If it may be over kMaxLag older,
   // fails with kInvalid, or with kNotYet if the store's date shows something that is not logged
-  // yet.
-  Result<Timestamp> AtAge(Duration age, ClusterTime now, Timestamp store_date,
-                          Timestamp dated_ts) const;
+  // yet. It is never above `newest`.
+  Result<Timestamp> AtAge(Duration age, ClusterTime now, Timestamp store_date, Timestamp dated_ts,
+                          Timestamp newest = Timestamp::Max()) const;
 
   // The newest timestamp since which leaders have run for `time`. No wall clock can hurry it.
   Timestamp Outlived(Duration time, ClusterTime now) const;
-
-  // How the clock went on under a leader that took over after `after_ts`.
-  struct Resumption {
-    Timestamp led_by = Timestamp::Max();
-    // Time before that which the clock left out, by both the store's clock and most nodes'.
-    Duration lost{};
-  };
-  Resumption ResumedAfter(Timestamp after_ts) const;
 
   // Drops what is below the horizon.
   void Forget(Timestamp horizon);

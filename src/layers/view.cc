@@ -4,23 +4,6 @@
 
 namespace varve {
 
-std::optional<Timestamp> View::InEffectAt(Timestamp ts) const {
-  // A delay is true time, which a new leader's clock leaves out if it is ahead of the wall clocks.
-  Timestamp landed_ts;
-  Duration lost{};
-  for (const Reign& reign : state->reigns | std::views::reverse) {
-    if (ts <= reign.after_ts) continue;
-    const Timeline::Resumption resumed = state->timeline.ResumedAfter(reign.after_ts);
-    if (ts > resumed.led_by) {
-      landed_ts = reign.after_ts;
-      break;
-    }
-    lost = std::max(lost, resumed.lost);
-  }
-  const Timestamp by_calendar = state->calendar.InEffectAt(ts + lost, dated_ts, landed_ts);
-  return by_calendar < ts ? by_calendar : late.InEffectAt(ts, dated_ts);
-}
-
 size_t View::ingest_bytes() const {
   size_t bytes = 0;
   for (const auto& generation : generations) bytes += generation->bytes();

@@ -36,9 +36,13 @@ struct UndatedBatch {
   // Its leader's later word may show that it was closed this long before `read_at`.
   Duration age_when_read{};
   std::vector<LateConfirmation> confirmed_late;  // As in the Batch.
-  // It had not taken effect this long after its close, nor then. Set once a leader has asked.
+  // By the log, it had not taken effect this long after its close. Set once a leader has asked.
   Duration under_way{};
-  Instant lacked_at = kLongAgo;
+  bool changes_rows = true;
+  Slot confirmed;      // By its leader, when that closed it.
+  Instant applied_at;  // No LATEST read that was sent after this lacked it.
+  // The next leader's first timestamp, if the log does not say when the batch was confirmed.
+  std::optional<Timestamp> in_doubt_until;
 };
 using UndatedBatches = std::deque<UndatedBatch>;
 
@@ -93,9 +97,6 @@ struct View {
   Result<Timestamp> AtDate(Timestamp date) const {
     return state->calendar.AtDate(date, state->timeline, horizon(), dated_ts);
   }
-  // The newest timestamp whose commits had taken effect when the cluster's clock said `ts`. Unset
-  // if only a later View can tell.
-  std::optional<Timestamp> InEffectAt(Timestamp ts) const;
   size_t ingest_bytes() const;
   Duration Lag(Instant now) const { return Elapsed(freshness.fresh_at, now); }
   // How long ago a leader last vouched for it. Never less than the lag.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include <spdlog/spdlog.h>
 
@@ -81,9 +82,13 @@ ClusterClock::ClusterClock(Store& store, const View& view)
   UndatedBatches batches = *view.undated;
   for (UndatedBatch& batch : batches) {
     batch.has_commits &= batch.closed.ts > view.dated_ts;
-    if (const LateBatches::Entry* late = view.late.Find(batch.slot)) {
+    const UndatedBatch& last =
+        *std::ranges::find(batches | std::views::reverse, batch.epoch, &UndatedBatch::epoch);
+    if (batch.has_commits && batch.changes_rows && !TellsOfConfirmation(last, batch)) {
+      REACHED("clock.confirmation_never_logged");
+      batch.in_doubt_until = span_from_.ts;
+    } else if (const LateBatches::Entry* late = view.late.Find(batch.slot)) {
       batch.under_way = late->earliest - late->last;
-      batch.lacked_at = late->lacked_at;
     }
     if (const std::optional<ClusterTime> told = view.WritersTime(batch.closed.ts, followed_at_)) {
       const Duration age = told->steady() - batch.closed.steady();

@@ -116,8 +116,12 @@ void AdvanceHorizons(ClusterTime now, ClusterState& state) {
   std::erase_if(state.standstills, [&](TimeSpan old) {
     return old.until <= now.steady() - std::max(kept, tokens_kept);
   });
-  Timestamp horizon =
-      state.calendar.InEffectAt(state.timeline.Outlived(kept, now), state.timeline.dated_ts());
+  // What an age leaves out is kept for as much longer.
+  Timestamp horizon = state.timeline.Outlived(kept, now);
+  if (const auto blurred = state.calendar.BlurredFrom(horizon); blurred > horizon - kMaxLag) {
+    horizon = blurred.value() - 1us;
+  }
+  horizon = state.calendar.InEffectAt(horizon, state.timeline.dated_ts());
   for (const Pin& pin : state.pins) {
     if (!PLANTED_BUG("pin_ignored")) horizon = std::min(horizon, pin.ts);
   }

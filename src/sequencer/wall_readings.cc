@@ -33,11 +33,11 @@ Duration Gain(WallReading before, WallReading now, Duration time) {
   return gain * (time / 1ms) / (passed / 1ms);
 }
 
-// A cut's lines end as its last batch does.
+// A cut's lines end as its last batch does. They do not say which batches were confirmed.
 std::optional<Stamping> StampingOf(const UndatedBatch& batch) {
   if (batch.lines.empty()) return batch.stamping;
   const Calendar::Line& line = batch.lines.back();
-  if (line.disputed) return std::nullopt;
+  if (line.disputed || batch.in_doubt_until) return std::nullopt;
   return Stamping{line.until, line.until, line.DateOf(line.until) - line.until};
 }
 
@@ -63,13 +63,16 @@ std::vector<Calendar::Line> Delayed(std::vector<Calendar::Line> lines, const Del
   return lines;
 }
 
-// The least time from a batch's close to its landing. It needs only the store's clock, which had
-// not passed `by_store`, and may have any steady error.
-Duration TimeToLand(const UndatedBatch& batch, std::optional<WallReading> by_store) {
-  if (!batch.landed || !by_store) return {};
-  const Duration since = Elapsed(batch.read_at, by_store->at);
-  const Duration unread = by_store->date - since + Tolerance(since) - *batch.landed;
-  return unread < 0s ? 0s : batch.age_when_read - unread;
+Duration Blur(const UndatedBatch& batch, Timestamp last) {
+  return batch.in_doubt_until.value_or(last) - last;
+}
+
+// The earliest date from which a batch may be shown if nothing says when it was confirmed. LATEST
+// reads may have lacked it until this node applied it.
+Timestamp ShownFrom(const UndatedBatch& batch, const Stamping& own, WallReading now) {
+  const Duration since = Elapsed(batch.applied_at, now.at);
+  const Timestamp applied = now.date - since + since / kGainDivisor;
+  return applied + (own.last - own.first) + kClockGrain - kLongestUnderWay;
 }
 
 // Their leader's clock may have stood still unnoticed, so it gives only lower bounds. A batch was
@@ -113,12 +116,6 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
       const Duration between = own->last - earlier;
       landed = std::max(landed, date + delay - between - between / kSlewDivisor - kClockGrain);
     }
-    if (batch.under_way > kLongestUnderWay) {
-      // A clock that drifts cannot make both the count from the close and that from now too late.
-      const Timestamp counted = date + batch.under_way;
-      landed = std::max(landed, std::clamp(now.date - Elapsed(batch.lacked_at, now.at),
-                                           counted - Tolerance(batch.under_way), counted));
-    }
     if (delays.contains(own->last)) landed = date + delays.at(own->last);
     if (later) {
       const Duration between = std::min(later->date - date, later->steady - batch.closed.steady());
@@ -127,13 +124,26 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
     later = {closed_by, date, batch.closed.steady()};
     // As under a leader that lives, a dispute reaches back to all that is not settled.
     disputed |= !bounds.empty() && bounds.front().disputed;
-    bounds.push_front({own->first, own->last, std::max(closed_by, date) - own->last,
-                       landed - own->last, disputed});
+    const Timestamp shown_from = batch.in_doubt_until ? ShownFrom(batch, *own, now) : date;
+    bounds.push_front({own->first, own->last, std::max({closed_by, date, shown_from}) - own->last,
+                       landed - own->last, disputed,
+                       shown_from > date ? Blur(batch, own->last) : 0s});
   }
   return bounds;
 }
 
 }  // namespace
+
+// A leader times a confirmation on its monotonic clock, which may have stood still if the wall
+// clock has leapt since, or has come into dispute.
+bool TellsOfConfirmation(const UndatedBatch& last, const UndatedBatch& batch) {
+  if (batch.slot > last.confirmed) return false;
+  const std::optional<Stamping> before = StampingOf(batch);
+  if (!before || !last.stamping) return !before;
+  const Duration leap =
+      last.stamping->lead + last.closed.gained - (before->lead + batch.closed.gained);
+  return leap <= Tolerance(last.closed.steady() - batch.closed.steady());
+}
 
 WallReading WallReading::Take() {
   for (;;) {
@@ -284,19 +294,19 @@ void WallReadings::SettleInherited(Calendar& calendar) const {
     const std::vector<Calendar::Line> lines = Delayed(inherited_[i].lines, delays);
     if (batch.disputed) {
       for (Calendar::Line line : lines) {
-        if (line.held == 0s) continue;
+        if (line.held == 0s || inherited_[i].in_doubt_until) continue;
         calendar.Add({.last = line.from - 1us, .disputed = true});
         line.disputed = true;
         calendar.Append(line);
       }
       // A cut, or a batch with no Stamping, does not say where its commits begin.
       const bool is_vague = inherited_[i].has_commits && batch.first == batch.last;
-      const Duration under_way =
-          std::max(inherited_[i].under_way, TimeToLand(inherited_[i], by_store_));
+      const Duration under_way = inherited_[i].under_way;
       calendar.Add({.first = is_vague ? Timestamp{} : batch.first,
                     .last = batch.last,
                     .acknowledged_after = under_way > kLongestUnderWay ? under_way : 0s,
-                    .disputed = true});
+                    .disputed = true,
+                    .blur = Blur(inherited_[i], batch.last)});
       continue;
     }
     for (Calendar::Line line : lines) {

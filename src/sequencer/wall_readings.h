@@ -17,6 +17,9 @@ struct WallReading {
   Instant at;
 };
 
+// Whether the log shows when `batch` was confirmed, if its epoch ends with `last`.
+bool TellsOfConfirmation(const UndatedBatch& last, const UndatedBatch& batch);
+
 // Dates each batch by the leader's own wall clock, and holds it back from the calendar until the
 // other clocks have had their chance to dispute that one (F9). A clock that both the store's and
 // most nodes' contradict is corrected by the nodes', and checked as before. It does no I/O.

@@ -72,6 +72,12 @@ Timestamp StoreDateFor(const Freshness& freshness, Instant moment) {
   return own->date + Elapsed(own->asked_at, std::max(moment, own->asked_at));
 }
 
+Error Blurred() {
+  return {ErrorCode::kInvalid,
+          "the log does not show whether a write had taken effect that long ago, as in a failover. "
+          "Give another age, or a timestamp"};
+}
+
 // An age counts from the read's arrival, or from the newest batch if that is later, so that it
 // never chases the clock.
 Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant now) {
@@ -86,15 +92,28 @@ Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant no
     time.ts = std::max(time.ts, told->steady() + time.gained);
   }
   const ClusterState& state = *view.state;
-  Result<Timestamp> ts = state.timeline.AtAge(request.when.ago, time,
-                                              StoreDateFor(view.freshness, moment), view.dated_ts);
+  const auto at_age = [&](Timestamp newest) {
+    return state.timeline.AtAge(request.when.ago, time, StoreDateFor(view.freshness, moment),
+                                view.dated_ts, newest);
+  };
+  Result<Timestamp> ts = at_age(Timestamp::Max());
   // A new leader first logs the time with no leader, and then what the other nodes' clocks say.
   const Timestamp plain = time.ts - request.when.ago;
   const bool dated_nothing = !state.reigns.empty() && view.dated_ts <= state.reigns.back().after_ts;
   if (dated_nothing && (!ts.ok() || *ts < plain - kClockTolerance)) return NotYet();
-  if (ts.ok() && *ts <= view.applied_ts()) {
-    if (state.calendar.IsBlurred(*ts)) return Undated();
-    const std::optional<Timestamp> in_effect = view.InEffectAt(*ts);
+  if (ts.ok() && *ts <= view.applied_ts() && CheckRetained(*ts, state).ok()) {
+    // Releases up to 0.3.0 did not log which writes were late.
+    if (state.calendar.lines.empty()) return NotYet();
+    if (*ts < state.calendar.lines.front().from) return Blurred();
+    if (const std::optional<Timestamp> blurred = state.calendar.BlurredFrom(*ts)) {
+      // Those commits may have been acknowledged, so they can be left out only for kMaxLag.
+      ts = at_age(*blurred - 1us);
+      if (ts.Is(ErrorCode::kInvalid)) return Blurred();
+      RETURN_IF_ERROR(ts);
+      REACHED("read.leaves_out_write_in_doubt");
+    }
+    std::optional<Timestamp> in_effect = state.calendar.InEffectAt(*ts, view.dated_ts);
+    if (in_effect == *ts) in_effect = view.late.InEffectAt(*ts, view.dated_ts);
     if (!in_effect) return NotYet();
     if (*in_effect < *ts) REACHED("read.leaves_out_late_write");
     return *in_effect;

@@ -69,25 +69,17 @@ Result<T> StopIfTooOld(const NodeEnvironment& environment, Result<T> read) {
 
 // For a batch that is about to be applied to `view`, and whose commits begin at `first`.
 LateBatches::Entry WhenInEffect(const View& view, Timestamp first, ClusterTime closed,
-                                LogPosition end, Instant read_at, Instant lacked_at) {
+                                LogPosition end, Instant read_at) {
   LateBatches::Entry entry{first, closed.ts, end.slot, closed.gained, closed.ts};
   const Freshness& freshness = view.freshness;
   if (!freshness.clock || freshness.clock_epoch != end.epoch) return entry;
   const Timestamp told = freshness.clock->steady() + closed.gained;
-  // Never past another node's last word, since its clock may have stood still after that.
-  Duration before = Elapsed(lacked_at, freshness.clock_at);
-  if (freshness.clock_slack > 0s) before = std::max(before + before / kDriftDivisor, {});
-  entry.earliest = std::max(closed.ts, told - before);
-  entry.lacked_at = lacked_at;
   const auto clock_by = [&](Instant moment) {
     const Duration since = Elapsed(freshness.clock_at, moment) + freshness.clock_slack;
     return told + since + std::chrono::abs(since) / kDriftDivisor;
   };
   // Otherwise this node's clock has stood still since that word.
-  if (clock_by(read_at) + kClockGrain >= closed.ts) {
-    entry.landed_by = clock_by(read_at);
-    entry.latest = clock_by(Now());
-  }
+  if (clock_by(read_at) + kClockGrain >= closed.ts) entry.latest = clock_by(Now());
   return entry;
 }
 
@@ -149,7 +141,6 @@ void Replica::ServeUntil(Instant until) {
 
 void Replica::SetLeading(bool leading) {
   view_.leading = leading;
-  leased_until_ = std::max(leased_until_, std::min(view_.freshness.promise.until, Now()));
   view_.freshness.promise = {};
   view_.freshness.serving_until = kLongAgo;
   Publish();
@@ -198,13 +189,21 @@ Status Replica::Apply(const Record& record, Instant read_at) {
     handlers_.on_new_epoch();
   } else if (batch) {
     NoteLateness(*batch, confirmed, record.position, read_at);
-    ApplyBatch(*batch);
+    const std::vector<RowView> rows = RowsOf(*batch, Space::kRows);
+    ApplyBatch(*batch, rows);
     view_.applied_by = read_at;
     view_.last_batch = {record.position.epoch, record.position.slot};
     UndatedBatches& undated = *view_.undated;
-    undated.push_back({batch->closed, !batch->verdicts.empty(), read_at, record.position.epoch,
-                       applied_slot_, batch->stamping});
-    undated.back().confirmed_late = std::move(batch->confirmed_late);
+    undated.push_back({.closed = batch->closed,
+                       .has_commits = !batch->verdicts.empty(),
+                       .read_at = read_at,
+                       .epoch = record.position.epoch,
+                       .slot = applied_slot_,
+                       .stamping = batch->stamping,
+                       .confirmed_late = std::move(batch->confirmed_late),
+                       .changes_rows = !rows.empty(),
+                       .confirmed = confirmed,
+                       .applied_at = Now()});
     while (!undated.empty() && undated.front().closed.ts <= batch->dated_ts) undated.pop_front();
     Publish();
     handlers_.on_verdicts(batch->verdicts);
@@ -221,16 +220,12 @@ void Replica::NoteLateness(const Batch& batch, Slot confirmed, LogPosition end, 
     return verdict.receipt.ts > view_.applied_ts();
   });
   if (commit != batch.verdicts.end()) {
-    const Freshness shown = views_.Load()->freshness;  // With the proofs that only readers have.
-    const Instant lacked_at = std::max(
-        {shown.complete_at, shown.vouched_at, leased_until_, std::min(shown.promise.until, Now())});
-    view_.late.Add(WhenInEffect(view_, commit->receipt.ts, batch.closed, end, read_at, lacked_at));
+    view_.late.Add(WhenInEffect(view_, commit->receipt.ts, batch.closed, end, read_at));
   }
   view_.late.Forget(batch.dated_ts);
 }
 
-void Replica::ApplyBatch(Batch& batch) {
-  const std::vector<RowView> rows = RowsOf(batch, Space::kRows);
+void Replica::ApplyBatch(Batch& batch, const std::vector<RowView>& rows) {
   open_generation_->Add(Space::kRows, rows);
   open_generation_->Add(Space::kTokens, RowsOf(batch, Space::kTokens));
   gap_finder_.NoteRows(rows);
@@ -392,8 +387,13 @@ void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
   view_.applied = cut.time;
   view_.applied_by = Now();
   view_.last_batch = {cut.leadership.epoch, cut.slot};
-  *view_.undated = {{cut.time, true, view_.applied_by, cut.leadership.epoch, cut.slot, std::nullopt,
-                     cut.state.calendar.unchecked}};
+  *view_.undated = {{.closed = cut.time,
+                     .read_at = view_.applied_by,
+                     .epoch = cut.leadership.epoch,
+                     .slot = cut.slot,
+                     .lines = cut.state.calendar.unchecked,
+                     .changes_rows = !cut.state.calendar.unchecked.empty(),
+                     .applied_at = view_.applied_by}};
   view_.dated_ts = cut.state.timeline.dated_ts();
   if (first || !PLANTED_BUG("jump_keeps_old_horizon")) {
     view_.state = std::make_shared<const ClusterState>(cut.state);

@@ -83,7 +83,7 @@ class Replica {
 
   Status Apply(const Record& record, Instant read_at);
   void NoteLateness(const Batch& batch, Slot confirmed, LogPosition end, Instant read_at);
-  void ApplyBatch(Batch& batch);
+  void ApplyBatch(Batch& batch, const std::vector<RowView>& rows);
   void StartGeneration(std::shared_ptr<const Cut> cut);
 
   Task<> PickupLoop();
@@ -108,7 +108,6 @@ class Replica {
   BatchAssembler assembler_;
   // What the first record of the batch that is being assembled said was confirmed.
   std::optional<Slot> confirmed_at_close_;
-  Instant leased_until_ = kLongAgo;  // When this node last led.
   Proofs proofs_;
   Tailer tailer_;
   GapFinder gap_finder_;

@@ -4,8 +4,9 @@ import math
 from itertools import combinations
 
 from audit.checker.causes import AFTERMATH
+from audit.checker.order import Order
 from audit.checker.stalls import STORE
-from audit.checker.timeline import Timeline
+from audit.checker.timeline import SEEN_WITHIN, STALENESS, Timeline
 
 # Timestamps keep within this many seconds of the date.
 TOLERANCE = 1
@@ -18,10 +19,11 @@ CORRECTED_WITHIN = 2.5
 
 
 class Dates:
-    def __init__(self, timeline: Timeline) -> None:
+    def __init__(self, timeline: Timeline, order: Order) -> None:
         (wall,) = timeline.events("wall")
         self._offset = float(wall.offset)
         self._timeline = timeline
+        self._order = order
         exits = timeline.events("exit")
         # From the start to the end of each process whose clock was wrong.
         starts = [start for start in timeline.events("start") if start.clock_error]
@@ -84,8 +86,24 @@ class Dates:
             self._timeline.in_force(unheard, since, until)
         )
 
+    def _unlogged(self, since: float, until: float) -> bool:
+        """Whether a leader may have ended, by `until` or later, without logging the confirmation
+        of a write from before `since`. The second of two later writes in a row logs it."""
+        logged = self._order.round_trip(self._order.round_trip(since))
+        return any(
+            until <= term.seen
+            and term.seen - self._timeline.stalls.lost(logged, term.seen, self._processes)
+            <= logged + SEEN_WITHIN
+            for term in self._timeline.terms[1:]
+        )
+
+    def age_in_doubt(self, earliest: float, latest: float) -> bool:
+        """Whether to leave out such a write could make an age that ends in that time too old."""
+        return self._unlogged(latest - STALENESS + 2 * TOLERANCE, earliest - 2 * TOLERANCE)
+
     def sure(self, ts: int, asked_at: float) -> bool:
         """Whether the cluster had no cause to refuse that date."""
         time = self.time(ts)
         unsure = self.in_doubt(time) or self.disputed(time) or self._uncorrected(time)
-        return asked_at < self.outvoted and not unsure and not self._probed_late(time)
+        unsure = unsure or self._probed_late(time) or self._unlogged(time, time)
+        return asked_at < self.outvoted and not unsure

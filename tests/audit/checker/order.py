@@ -4,6 +4,7 @@ They compare the time at which one reply was already in with the time at which a
 had not yet left. A slow machine widens them, and cannot make a kept promise look broken.
 """
 
+import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
 from functools import cached_property
@@ -32,6 +33,10 @@ class HighWater:
 
     def before(self, time: float) -> int:
         return self._highest[bisect_left(self._times, time)]
+
+    def reached(self, ts: int) -> float:
+        index = bisect_left(self._highest, ts, lo=1) - 1
+        return self._times[index] if index < len(self._times) else math.inf
 
 
 class Order:
@@ -97,6 +102,11 @@ class Order:
         """The newest: it cannot have met a write that was sent after it was answered."""
         sent_later = self._lowest_later[bisect_right(self._sendings, request.received)]
         return min(sent_later, self.later[request]) - 1
+
+    def round_trip(self, time: float) -> float:
+        """When a write that was sent after that time was first acknowledged."""
+        sent_later = self._lowest_later[bisect_right(self._sendings, time)]
+        return self.acknowledged.reached(sent_later)
 
     def birth(self, ts: int) -> float:
         """A time at which the cluster's clock had not yet passed the timestamp."""

@@ -14,6 +14,8 @@ def test_each_date_shows_the_write_that_was_acknowledged_before_it(start_cluster
             node.call("PUT", "k", len(dates))
             dates.append(datetime.datetime.now(datetime.UTC).isoformat())
             time.sleep(0.02)
+        # Its record says that the others were confirmed, or the last date would be in doubt.
+        node.call("PUT", "other", "v")
         node.kill()
         node = cluster.add_node()
     found = [int(node.call("GETAT", date, "k")[1][0][0]) for date in dates]

@@ -148,6 +148,7 @@ TEST_F(DisputedDates, OpenBugShowALaterWriteIfTheStoresClockStoppedWithItsLeader
   cluster_.store().StepWallClock(-30s);
   node.Thaw();
   node.Put("k", "new");
+  AwaitLoggedConfirmations(cluster_);
   node.Kill();
   node.StepWallClock(30s);
   cluster_.store().StepWallClock(30s);

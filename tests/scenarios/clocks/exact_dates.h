@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "tests/scenarios/clocks/confirmations.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -37,6 +38,7 @@ class ExactDates : public testing::Test {
   void CrashAtEachPhaseOfASecond() {
     for (int i = 0; i < 8; ++i) {
       WriteFor(3s + i * 125ms - Duration(TrueDate().value) % 1s);
+      AwaitLoggedConfirmations(cluster_);
       cluster_.CutPower();
       cluster_.RunFor(1500ms);
       states_.emplace_back(TrueDate(), states_.back().second);

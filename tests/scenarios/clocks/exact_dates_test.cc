@@ -17,6 +17,22 @@ TEST_F(ExactDates, SurviveCrashesOfEveryNode) {
   EXPECT_THAT(Answers(), Each("exact"));
 }
 
+TEST_F(ExactDates, AreRefusedOnlyFromAWriteThatACrashFollowedAtOnce) {
+  AddNodes(3);
+  for (int i = 0; i < 8; ++i) {
+    WriteFor(3s + i * 125ms);
+    cluster_.Put("k", "last");
+    cluster_.CutPower();
+    cluster_.RunFor(1500ms);
+    const When in_outage = When::Date(TrueDate() - 1s);
+    RestartAll(cluster_);
+    TestNode& leader = cluster_.leader();
+    states_.emplace_back(TrueDate(), "last");
+    EXPECT_EQ(leader.Get("k", in_outage), "ERR");
+  }
+  EXPECT_THAT(Answers(), Each("exact"));
+}
+
 TEST_F(ExactDates, SurviveFailoversAndHandoversOnASlowStore) {
   AddNodes(3);
   cluster_.store().conditions() = {.least_latency = 20ms, .most_latency = 80ms};
@@ -47,6 +63,7 @@ TEST_F(ExactDates, SurviveDriftAPauseAndACrash) {
   node.Thaw();
   cluster_.RunFor(100ms);
   WriteFor(500ms);
+  AwaitLoggedConfirmations(cluster_);
   node.Restart();
   EXPECT_THAT(Answers(), Each("exact"));
 }
@@ -61,6 +78,7 @@ TEST_F(ExactDates, SurviveASlowListingAtARestart) {
   TestNode& node = AddNodes(1);
   cluster_.Set("checkpoint-interval", 1h);
   WriteFor(2s);
+  AwaitLoggedConfirmations(cluster_);
   node.Kill();
   cluster_.RunFor(20s);
   states_.emplace_back(TrueDate() - 10s, states_.back().second);

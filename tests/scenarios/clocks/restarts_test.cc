@@ -1,5 +1,6 @@
 // Dates, ages and the horizon across the death of a leader, and of every node (F9).
 #include "base/limits.h"
+#include "tests/scenarios/clocks/confirmations.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -65,6 +66,7 @@ TEST_P(Restarts, LeaveTheTimeWithNoLeaderReadableHoweverSoonEachDies) {
   std::vector<When> dates;
   for (int i = 0; i < 10; ++i) {
     node.Put("k", std::to_string(i));
+    AwaitLoggedConfirmations(cluster_);
     node.Kill();
     cluster_.RunFor(30s);
     dates.push_back(TrueDate());
@@ -136,6 +138,7 @@ TEST_P(Restarts, OnAStoreThatIsALittleSlowCostNoAgeAtAnyPhaseOfItsSeconds) {
     cluster_.RunFor(down - 5s);
     cluster_.Put("other", "v");
     const When before = TrueDate();
+    AwaitLoggedConfirmations(cluster_);
     cluster_.CutPower();
     cluster_.RunFor(down);
     RestartAll(cluster_);

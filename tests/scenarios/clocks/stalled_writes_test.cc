@@ -3,8 +3,6 @@
 #include <list>
 #include <map>
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/scenarios/clocks/exact_dates.h"
 #include "tests/scenarios/crowd.h"
 
@@ -34,6 +32,8 @@ class LeaderEndsAfterAStall : public ExactDates,
       cluster_.RunFor(1s);
       RestartAll(cluster_);
     }
+    cluster_.leader();
+    led_by_ = end == End::kPowerCut ? TrueDate() + hold + kTooSoon : landed + 5s - kTooSoon;
     cluster_.RunFor(30s);
     return landed - kTooSoon;
   }
@@ -47,9 +47,11 @@ class LeaderEndsAfterAStall : public ExactDates,
       TestNode& node = cluster_.leader();
       EXPECT_THAT(node.Get("k", When::Date(date)), AnyOf("old", "ERR")) << hold / 1ms;
       EXPECT_EQ(node.Get("k", When::Ago(TrueDate() - date)), "old") << hold / 1ms;
-      EXPECT_EQ(node.Get("k", When::Date(date + 5s)), node.Get("k"));
+      EXPECT_EQ(node.Get("k", When::Date(led_by_)), node.Get("k"));
     }
   }
+
+  Timestamp led_by_;  // A date after the stall and the change of leader.
 };
 
 TEST_P(LeaderEndsAfterAStall, AndItsWriteIsNotShownTooSoon) { Check(1h); }
@@ -95,21 +97,83 @@ TEST_P(NeverConfirmed, AWriteIsNotShownWhileLatestLackedIt) {
       EXPECT_EQ(node.Get("k", When::Ago(TrueDate() - date)), "old");
     }
   }
-  EXPECT_EQ(leader.Get("k", When::Date(date)), "old");
+  EXPECT_EQ(leader.Get("k", When::Date(date)), "ERR");
   EXPECT_EQ(leader.Get("k"), "new");
 }
 
-TEST_P(NeverConfirmed, OpenBugAWriteIsShownFromItsLandingIfEveryNodeRestarts) {
+TEST_P(NeverConfirmed, OnlyTheDatesUntilTheNextLeaderAreRefusedIfEveryNodeRestarts) {
   cluster_.store().conditions().dates = StoreDates::kExact;
   TestNode& node = AddNodes(GetParam());
   const Timestamp date = LandUnheard([this] { cluster_.CutPower(); });
+  const Timestamp sent = TrueDate() - 3s;
   RestartAll(cluster_);
+  cluster_.leader();
+  const Timestamp led = TrueDate();
   cluster_.RunFor(30s);
-  const std::string found = node.Get("k", When::Date(date));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "new");
+  EXPECT_EQ(node.Get("k", When::Date(sent - kClockGrain)), "old");
+  EXPECT_EQ(node.Get("k", When::Date(date)), "ERR");
+  EXPECT_EQ(node.Get("k", When::Date(led)), "new");
+  EXPECT_EQ(node.Get("k", When::Ago(TrueDate() - date)), "old");
+  EXPECT_EQ(node.Get("k", When::Ago(TrueDate() - led - 100ms)), "new");
+}
+
+TEST_F(ExactDates, AreRefusedThroughAStallThatDeputiesOutlast) {
+  cluster_.store().conditions().dates = StoreDates::kExact;
+  TestNode& leader = AddNodes(3);
+  ASSERT_EQ(Outcome(leader.Submit(Configure{.deputies = 2})), "OK");
+  cluster_.RunFor(5s);
+  SimStore::Trap records(cluster_.store(), Creates("log/", leader), Fate::kHoldReply);
+  SimStore::Trap others(cluster_.store(), {.op = StoreOp::kCreate}, Fate::kFail);
+  const Timestamp sent = TrueDate();
+  auto write = leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
+  for (int second = 0; second < 20; ++second) {
+    cluster_.RunFor(1s);
+    for (TestNode& node : cluster_.nodes()) ASSERT_EQ(node.Get("k"), "old");
+  }
+  for (TestNode& node : cluster_.nodes()) node.Kill();
+  others.Release();
+  records.Release();
+  RestartAll(cluster_);
+  cluster_.RunFor(1min);
+  ASSERT_EQ(leader.Get("k"), "new");
+  for (Duration since = 500ms; since < 20s; since += 1s) {
+    EXPECT_EQ(leader.Get("k", When::Date(sent + since)), "ERR");
+    // The write may have been acknowledged, and an age is at most 5 s too old.
+    EXPECT_EQ(leader.Get("k", When::Ago(TrueDate() - sent - since)), since < 4s ? "old" : "ERR");
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Nodes, NeverConfirmed, testing::Values(1, 3));
+
+// By the clock that stood still, the write was confirmed at once, and the log says so.
+class ConfirmedAtAThaw : public ExactDates, public testing::WithParamInterface<bool> {};
+
+TEST_P(ConfirmedAtAThaw, AWriteIsNotShownFromBeforeTheFreezeIfItsLeaderDiesSoonAfter) {
+  cluster_.store().conditions().dates = StoreDates::kExact;
+  TestNode& node = AddNodes(1);
+  cluster_.Set("checkpoint-interval", 1h);
+  cluster_.RunFor(3s);
+  SimStore::Trap records(cluster_.store(), Creates("log/", node), Fate::kHoldReply);
+  auto write = node.SubmitAsync(Write(OpKind::kPut, "k", "new"));
+  cluster_.RunFor(20ms);
+  node.FreezeWithClock();
+  cluster_.RunFor(3s);
+  if (GetParam()) node.StepWallClock(-3s);
+  node.Thaw();
+  const Timestamp date = TrueDate() - kTooSoon;
+  ASSERT_EQ(node.Get("k"), "old");
+  records.Release();
+  ASSERT_EQ(Outcome(write.get()), "OK");
+  AwaitLoggedConfirmations(cluster_);
+  node.Kill();
+  if (GetParam()) node.StepWallClock(3s);
+  node.Start();
+  cluster_.RunFor(10s);
+  EXPECT_THAT(node.Get("k", When::Date(date)), AnyOf("old", "ERR"));
+  EXPECT_THAT(node.Get("k", When::Ago(TrueDate() - date)), AnyOf("old", "ERR"));
+}
+
+INSTANTIATE_TEST_SUITE_P(WallClockStops, ConfirmedAtAThaw, testing::Bool());
 
 // The leader stops answering its followers a lease into the stall, and gives up only after 8 s.
 TEST_F(ExactDates, LeaveOutAWriteThatItsLeaderLackedThroughAStallOfCreates) {
@@ -178,15 +242,14 @@ TEST_F(DatesOnATooSlowStore, LeaveOutAWriteThatItsLeaderLackedThroughAStall) {
   EXPECT_THAT(ShownBefore(StallAndKill(SlowDown())), AnyOf("old", "ERR"));
 }
 
-TEST_F(DatesOnATooSlowStore, OpenBugShowAWriteThatDeputiesLetItsLeaderLackThroughAStall) {
+TEST_F(DatesOnATooSlowStore, LeaveOutAWriteThatDeputiesLetItsLeaderLackThroughAStall) {
   ASSERT_EQ(Outcome(cluster_.leader().Submit(Configure{.deputies = 2})), "OK");
   cluster_.RunFor(5s);
-  const std::string found = ShownBefore(StallAndKill(SlowDown()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "new");
+  EXPECT_THAT(ShownBefore(StallAndKill(SlowDown())), AnyOf("old", "ERR"));
 }
 
 // The look that follows an earlier record proves reads too. No record says that it was late.
-TEST_F(DatesOnATooSlowStore, OpenBugShowAWriteThatLandedLongBeforeAnEarlierRecordsReply) {
+TEST_F(DatesOnATooSlowStore, LeaveOutAWriteThatLandedLongBeforeAnEarlierRecordsReply) {
   TestNode& leader = SlowDown();
   SimStore::Trap earlier(cluster_.store(), Creates("log/", leader, 1), Fate::kHoldReply);
   WaitUntilCaught(cluster_, earlier);
@@ -203,8 +266,7 @@ TEST_F(DatesOnATooSlowStore, OpenBugShowAWriteThatLandedLongBeforeAnEarlierRecor
   leader.Kill();
   others.Release();
   later.Release();
-  const std::string found = ShownBefore(lacked_at);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, AnyOf("old", "ERR")), "new");
+  EXPECT_THAT(ShownBefore(lacked_at), AnyOf("old", "ERR"));
 }
 
 TEST(DatesAfterAPause, LeaveOutWhatATrustedLeadersLeaseServedLatestWithout) {
@@ -226,7 +288,7 @@ TEST(DatesAfterAPause, LeaveOutWhatATrustedLeadersLeaseServedLatestWithout) {
   cluster.RunFor(2s);
   ASSERT_FALSE(leader.view()->leading);
   EXPECT_EQ(leader.Get("k"), "new");
-  EXPECT_EQ(leader.Get("k", When::Date(date)), "old");
+  EXPECT_EQ(leader.Get("k", When::Date(date)), "ERR");
 }
 
 TEST(DatesOnASlowStore, ShowNoWriteTooSoonThatWaitedInAnOpenBatch) {
@@ -254,34 +316,22 @@ TEST(DatesOnASlowStore, ShowNoWriteTooSoonThatWaitedInAnOpenBatch) {
   }
 }
 
-// Such a leader draws no line in the calendar, and its batches count as dated at once.
-TEST(AgesUnderRelease030, OpenBugShowAStalledWriteTooSoon) {
-  constexpr Timestamp kWrite{1'800'000'000'000'000};
-  View view{.state = std::make_shared<const ClusterState>(), .dated_ts = kWrite + 5s};
-  view.late.Add(
-      {.first = kWrite, .last = kWrite + 1ms, .earliest = kWrite + 4s, .latest = kWrite + 4s});
-  ASSERT_EQ(view.InEffectAt(kWrite + 1s), kWrite - 1us);
-  view.late.Forget(view.dated_ts);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(view.InEffectAt(kWrite + 1s), kWrite - 1us), "InEffectAt");
-}
-
-// Nor does it know the calendar, so the state that it logs lacks the lines of earlier leaders.
-TEST_F(ExactDates, OpenBugAgesShowAnEarlierStalledWriteTooSoonAfterATermOfRelease030) {
+// Releases up to 0.3.0 drew no lines, and dropped those of others.
+TEST_F(ExactDates, AgesFromBeforeTheFirstLineAreRefused) {
   AddNodes(3);
   const Timestamp date = LandLate(4s);
   cluster_.RunFor(10s);
   View view = *cluster_.leader().view();
-  const Timestamp before_it = view.state->calendar.InEffectAt(date, view.dated_ts);
-  const auto leaves_it_out = [&, ago = view.applied_ts() - date] {
-    const ReadRequest request{When::Ago(ago), view.applied_by - 1s};
-    const Result<Timestamp> ts = ChooseTimestamp(request, view, view.applied_by, false);
-    return ts.ok() ? *ts <= before_it : ts.Is(ErrorCode::kInvalid);
+  const auto read = [&](Duration ago) {
+    return ChooseTimestamp({When::Ago(ago), view.applied_by - 1s}, view, view.applied_by, false);
   };
-  ASSERT_TRUE(leaves_it_out());
+  ASSERT_TRUE(read(view.applied_ts() - date).ok());
   ClusterState state = *view.state;
   state.calendar = {};
+  state.calendar.Add({.first = date + 5s, .last = date + 5s});
   view.state = std::make_shared<const ClusterState>(state);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leaves_it_out()), "leaves_it_out");
+  EXPECT_TRUE(read(view.applied_ts() - date).Is(ErrorCode::kInvalid));
+  EXPECT_TRUE(read(view.applied_ts() - date - 6s).ok());
 }
 
 TEST(AgesOnASlowStore, AreServedAndShowNoWriteTooSoon) {

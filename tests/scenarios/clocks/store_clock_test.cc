@@ -1,6 +1,7 @@
 // Reads by date and by age, when the nodes' own clocks do not show that they are wrong (F9).
 #include "base/limits.h"
 #include "tests/scenarios/captured_log.h"
+#include "tests/scenarios/clocks/confirmations.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -413,6 +414,7 @@ TEST_F(DateAtTheEndOfTheLog, NeedsALeaderOnlyIfItIsInTheLastMoments) {
   const When early = When::Date(follower_.Put("k", "early"));
   cluster_.RunFor(1250ms);
   const When late = When::Date(follower_.Put("k", "late") + kClockTolerance);
+  AwaitLoggedConfirmations(cluster_);
   leader_.Kill();
   for (int i = 0; i < 2; ++i, cluster_.RunFor(10s)) {
     EXPECT_EQ(follower_.Get("k", early), "early");

@@ -44,8 +44,10 @@ def dates_are_served(e: Evidence, v: Verdict) -> None:
         if read.dated and read.asked and e.dates.sure(read.asked, request.received):
             v.expect(request.error != "ERR", read, tested=not request.error)
         elif read.when == "ago" and request.error == "ERR":
-            since = request.sent - (read.asked or 0) / 1e6
-            v.expect(not e.dates.even(since, request.received), read, tested=False)
+            age = (read.asked or 0) / 1e6
+            since = request.sent - age
+            in_doubt = e.dates.age_in_doubt(since, request.received - age)
+            v.expect(in_doubt or not e.dates.even(since, request.received), read, tested=False)
 
 
 @promise(nodes=3)
