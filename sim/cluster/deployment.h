@@ -77,7 +77,7 @@ class Deployment {
   SimHooks hooks_{world_};
   TappedStore store_{world_};
   SimNetwork network_{world_};
-  ClusterId cluster_id_{world_.random().Next()};
+  ClusterId cluster_id_{world_.Stream("cluster's id").Next()};
   Process& outside_ = world_.AddProcess("outside");
   Executor::Enter enter_{outside_.executor()};
 };

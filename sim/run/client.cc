@@ -81,7 +81,7 @@ auto Transmit(Connection& to, const Call& call, const World& world, Operation& o
 
 }  // namespace
 
-Client::Client(Stage& stage) : stage_(stage) { MoveTo(stage.AnyMachine()); }
+Client::Client(Stage& stage) : stage_(stage) { MoveAnywhere(); }
 
 void Client::MoveTo(Machine& machine) {
   machine_ = &machine;
@@ -93,7 +93,7 @@ void Client::MoveTo(Machine& machine) {
 void Client::HangUp() {
   stage_.Note(Harm::kHungUp, "", 0s);
   connections_.clear();
-  MoveTo(stage_.AnyMachine());
+  MoveAnywhere();
 }
 
 Write& Client::Prepare(Commit commit, bool harmless) {

@@ -16,6 +16,7 @@ class Client {
 
   // The old connection stays open, so its requests may still be served.
   void MoveTo(Machine& machine);
+  void MoveAnywhere() { MoveTo(random_.Pick(stage_.machines)); }
   void HangUp();
   bool connected() const { return connections_.back()->open(); }
 
@@ -30,6 +31,7 @@ class Client {
   Task<> Record(Operation& operation, T& call, Promise<const Operation*> done);
 
   Stage& stage_;
+  Random random_ = stage_.world().Stream("client's moves");
   Machine* machine_ = nullptr;
   std::optional<size_t> connection_id_;
   WorldTime connected_at_;

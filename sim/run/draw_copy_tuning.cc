@@ -70,7 +70,7 @@ void DrawDisk(Random& random, CopyTuning& tuning) {
 
 }  // namespace
 
-void DrawCopyTunings(Random& random, Plan& plan) {
+void DrawCopyTunings(Random random, Plan& plan) {
   // With so many values, chance alone would never leave all the defaults standing.
   if (random.Chance(0.2)) return;
   const bool alike = random.Chance(0.7);

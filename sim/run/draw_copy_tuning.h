@@ -5,6 +5,6 @@
 namespace varve::sim {
 
 // Gives the plan's nodes their CopyTuning.
-void DrawCopyTunings(Random& random, Plan& plan);
+void DrawCopyTunings(Random random, Plan& plan);
 
 }  // namespace varve::sim

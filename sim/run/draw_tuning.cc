@@ -78,7 +78,7 @@ void ShakeLeader(Random& random, Tuning& tuning) {
 
 }  // namespace
 
-Tuning DrawTuning(Random& random) {
+Tuning DrawTuning(Random random) {
   Tuning tuning;
   Shake(random, tuning.record_bytes, 50, 16 * kKiB);
   Shake(random, tuning.records_in_flight, 1, 16);
@@ -99,7 +99,7 @@ Tuning DrawTuning(Random& random) {
   return tuning;
 }
 
-void ShakeFlowControl(Random& random, Tuning& tuning) {
+void ShakeFlowControl(Random random, Tuning& tuning) {
   ShakeSessions(random, tuning);
   ShakeGate(random, tuning);
   ShakeFollower(random, tuning);

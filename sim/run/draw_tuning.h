@@ -14,9 +14,9 @@ void Shake(Random& random, T& value, std::type_identity_t<T> least, std::type_id
 }
 
 // Draws the sizes of records, queues and ingest, and leaves the groups of flow control as they are.
-Tuning DrawTuning(Random& random);
+Tuning DrawTuning(Random random);
 
 // Draws those groups.
-void ShakeFlowControl(Random& random, Tuning& tuning);
+void ShakeFlowControl(Random random, Tuning& tuning);
 
 }  // namespace varve::sim

@@ -7,8 +7,7 @@ constexpr Duration kStarvation = 6s;
 
 }  // namespace
 
-Flood::Flood(Stage& stage, Requests& requests)
-    : stage_(stage), random_(stage.random()), requests_(requests) {
+Flood::Flood(Stage& stage, Requests requests) : stage_(stage), requests_(std::move(requests)) {
   if (!stage.plan.overload) return;
   const Overload& overload = *stage.plan.overload;
   scope_.Spawn(NarrowLinks(overload));
@@ -35,7 +34,7 @@ Task<> Flood::NarrowLinks(Overload overload) {
 // Few faults last long enough for a backlog of reads to use up its patience.
 Task<> Flood::StarveReader(Client& client) {
   co_await Sleep(random_.Between(0s, stage_.plan.duration - kStarvation));
-  Machine& machine = stage_.AnyMachine();
+  Machine& machine = random_.Pick(stage_.machines);
   client.MoveTo(machine);
   scope_.Spawn(Pour(client, &Flood::AnyRead, 150ms));
   if (random_.Chance(0.5)) co_return;
@@ -49,7 +48,7 @@ Task<> Flood::StarveReader(Client& client) {
 Task<> Flood::Pour(Client& client, Draw draw, Duration mean_gap) {
   while (stage_.world().now() < stage_.plan.duration) {
     co_await Sleep(random_.Between(0s, 2 * mean_gap));
-    if (!client.connected()) client.MoveTo(stage_.AnyMachine());
+    if (!client.connected()) client.MoveAnywhere();
     if (client.connected()) std::ignore = client.Send((this->*draw)(client));
   }
 }
@@ -59,7 +58,7 @@ Task<> Flood::KeepOneInFlight(Client& client) {
   while (stage_.world().now() < stage_.plan.duration) {
     // Or a node that is not overloaded would commit thousands.
     const Future<Done> rested = Sleep(2s);
-    if (!client.connected()) client.MoveTo(stage_.AnyMachine());
+    if (!client.connected()) client.MoveAnywhere();
     if (client.connected()) co_await client.Send(AnyWrite(client));
     co_await rested;
   }

@@ -12,7 +12,7 @@ namespace varve::sim {
 class Flood {
  public:
   // Does nothing unless the plan has an overload, which then lasts for the plan's duration.
-  Flood(Stage& stage, Requests& requests);
+  Flood(Stage& stage, Requests requests);
 
   bool finished() const { return scope_.empty(); }
 
@@ -27,8 +27,8 @@ class Flood {
   Call AnyRead(Client& client);
 
   Stage& stage_;
-  Random& random_;
-  Requests& requests_;
+  Random random_ = stage_.world().Stream("flood");
+  Requests requests_;
   std::vector<Write*> with_tokens_;
   std::deque<Client> clients_;
   TaskScope scope_;

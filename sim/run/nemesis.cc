@@ -23,9 +23,8 @@ Task<bool> Catches(const SimStore::Trap& trap, Duration within) {
 
 Nemesis::Nemesis(Stage& stage)
     : stage_(stage),
-      random_(stage.random()),
       kinds_(Skewed<Fault>(
-          random_,
+          schedule_,
           {&Nemesis::Kill,          &Nemesis::Terminate,       &Nemesis::Freeze,
            &Nemesis::Freeze,        &Nemesis::FreezeWithClock, &Nemesis::Isolate,
            &Nemesis::SplitNetwork,  &Nemesis::BreakLinks,      &Nemesis::SlowNetwork,
@@ -49,30 +48,30 @@ Nemesis::~Nemesis() { stage_.hooks().SetStalls({}); }
 Task<> Nemesis::Run() {
   const Plan& plan = stage_.plan;
   while (true) {
-    co_await Sleep(random_.Chance(0.2) ? random_.Spread(100us, 1s)
-                                       : random_.Between(0s, plan.fault_gap));
+    co_await Sleep(schedule_.Chance(0.2) ? schedule_.Spread(100us, 1s)
+                                         : schedule_.Between(0s, plan.fault_gap));
     if (stage_.world().now() >= plan.duration) break;
-    Strike(random_.Chance(0.5) ? stage_.Leader() : stage_.AnyMachine());
+    Strike(schedule_.Chance(0.5) ? stage_.Leader() : schedule_.Pick(stage_.machines), schedule_);
   }
   striking_ = false;
 }
 
-void Nemesis::Strike(Machine& victim) {
+void Nemesis::Strike(Machine& victim, Random& random) {
   if (!striking_) return;
   ++faults_;
   const Duration longest = stage_.plan.longest_fault;
   const Duration length =
-      random_.Chance(0.5) ? random_.Spread(1ms, longest) : random_.Between(0s, longest);
-  scope_.Spawn((this->*random_.Pick(kinds_))(victim, length));
+      random.Chance(0.5) ? random.Spread(1ms, longest) : random.Between(0s, longest);
+  scope_.Spawn((this->*random.Pick(kinds_))(victim, length));
 }
 
 Duration Nemesis::AtPausePoint(Process& process) {
-  if (!striking_ || !random_.Chance(stage_.plan.stall_rate)) return 0s;
-  if (random_.Chance(0.1)) {
+  if (!striking_ || !stalls_.Chance(stage_.plan.stall_rate)) return 0s;
+  if (stalls_.Chance(0.1)) {
     Machine& victim = *std::ranges::find(stage_.machines, process.name(), &Machine::name);
-    stage_.outside().executor().Post([this, &victim] { Strike(victim); });
+    stage_.outside().executor().Post([this, &victim] { Strike(victim, stalls_); });
   }
-  return random_.Spread(100us, std::min<Duration>(stage_.plan.longest_fault, 8s));
+  return stalls_.Spread(100us, std::min<Duration>(stage_.plan.longest_fault, 8s));
 }
 
 void Nemesis::NoteClockErrors() {

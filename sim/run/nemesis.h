@@ -20,7 +20,7 @@ class Nemesis {
   using Fault = Task<> (Nemesis::*)(Machine& victim, Duration length);
 
   Task<> Run();
-  void Strike(Machine& victim);
+  void Strike(Machine& victim, Random& random);
   // Now and then holds the task, or strikes its node just there.
   Duration AtPausePoint(Process& process);
   // Notes from when the faults so far can excuse a cluster that doubts its clock.
@@ -50,7 +50,12 @@ class Nemesis {
   Task<> CutPower(Machine& victim, Duration length);
 
   Stage& stage_;
-  Random& random_;
+  // When each fault begins, its victim, kind and length.
+  Random schedule_ = stage_.world().Stream("faults");
+  // Which tasks are held at pause points, and the faults that strike there.
+  Random stalls_ = stage_.world().Stream("stalls");
+  // What a fault draws once it has begun.
+  Random random_ = stage_.world().Stream("faults' details");
   std::vector<Fault> kinds_;
   uint64_t faults_ = 0;
   bool striking_ = !stage_.plan.calm;

@@ -9,7 +9,7 @@
 namespace varve::sim {
 namespace {
 
-StorageTuning DrawStorageTuning(Random& random) {
+StorageTuning DrawStorageTuning(Random random) {
   StorageTuning tuning;
   Shake(random, tuning.block_bytes, 1, 4 * kKiB);
   Shake(random, tuning.table_bytes, 500, 64 * kKiB);
@@ -34,15 +34,15 @@ ClockError DrawClockError(Random& random) {
           offset * random.OneOf({-1, 1})};
 }
 
-std::vector<NodeOptions> DrawNodes(Random& random, size_t count) {
+std::vector<NodeOptions> DrawNodes(Random random, size_t count) {
   const bool alike = random.Chance(0.7);
   std::vector<NodeOptions> nodes(count);
   for (NodeOptions& node : nodes) {
     if (alike && &node != &nodes.front()) {
       node = nodes.front();
     } else {
-      node.tuning = DrawTuning(random);
-      node.storage = DrawStorageTuning(random);
+      node.tuning = DrawTuning(random.Split());
+      node.storage = DrawStorageTuning(random.Split());
       Shake(random, node.cache_bytes, 1, 1 * kMiB);
       if (random.Chance(0.6)) node.disk_bytes = random.OneOf({4 * kKiB, 32 * kKiB, 256 * kKiB});
       Shake(random, node.disk_unit_bytes, 256, 16 * kKiB);
@@ -102,7 +102,8 @@ Plan DrawPlan(Random& random, size_t nodes) {
   Plan plan;
   const bool long_run = nodes == 0 && random.Chance(0.04);
   plan.duration = long_run ? kTokenLifetime + random.Between(0s, 75s) : random.Spread(2s, 25s);
-  plan.nodes = DrawNodes(random, nodes > 0 ? nodes : random.OneOf({1, 2, 2, 3, 3, 3, 4, 5, 6, 7}));
+  const size_t count = nodes > 0 ? nodes : random.OneOf({1, 2, 2, 3, 3, 3, 4, 5, 6, 7});
+  plan.nodes = DrawNodes(random.Split(), count);
 
   plan.store.most_latency = random.Spread(500us, 60ms);
   plan.store.least_latency = plan.store.most_latency / random.OneOf({2, 10, 100});
@@ -129,8 +130,8 @@ Plan DrawPlan(Random& random, size_t nodes) {
   // The other runs test the defaults together, as users have them.
   plan.flow_control_varied = nodes == 0 && random.Chance(0.5);
   if (plan.flow_control_varied) {
-    for (NodeOptions& node : plan.nodes) ShakeFlowControl(random, node.tuning);
-    DrawCopyTunings(random, plan);
+    for (NodeOptions& node : plan.nodes) ShakeFlowControl(random.Split(), node.tuning);
+    DrawCopyTunings(random.Split(), plan);
   }
   plan.store.resident_share = random.OneOf({0.0, 0.0, 0.5, 1.0});
   if (!plan.calm) plan.store.replace_rate = random.OneOf({0.0, 0.5, 1.0});

@@ -21,12 +21,18 @@ std::string DrawKey(Random& random) {
 
 Requests::Requests(Stage& stage)
     : stage_(stage),
-      random_(stage.random()),
+      random_(stage.world().Stream("requests")),
       kinds_(
           Skewed<OpKind>(random_, {OpKind::kPut, OpKind::kInsert, OpKind::kUpdate, OpKind::kDelete,
                                    OpKind::kDel, OpKind::kCheck, OpKind::kIncrement})) {
   kinds_.insert(kinds_.end(), 4, OpKind::kPut);
   while (keys_.size() < stage.plan.keys) keys_.push_back(DrawKey(random_));
+}
+
+Requests Requests::Split() {
+  Requests other = *this;
+  other.random_ = random_.Split();
+  return other;
 }
 
 Timestamp Requests::PastTime() {

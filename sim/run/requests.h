@@ -10,7 +10,11 @@ namespace varve::sim {
 // Draws requests that are likely to collide, and to name timestamps and versions that matter.
 class Requests {
  public:
+  // Draws the keys, and how likely each kind of op is.
   explicit Requests(Stage& stage);
+
+  // Has the same keys and kinds, and a random stream of its own.
+  Requests Split();
 
   std::string Key() { return random_.Pick(keys_); }
   // One that some answer gave, or one next to it. Mostly a new one.
@@ -33,7 +37,7 @@ class Requests {
   Timestamp LastSeenVersion(const std::string& key) const;
 
   Stage& stage_;
-  Random& random_;
+  Random random_;
   std::vector<std::string> keys_;
   std::vector<OpKind> kinds_;
 };

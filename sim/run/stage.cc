@@ -132,6 +132,7 @@ void Stage::NoteRescue(bool jumped) {
 }
 
 Task<> Stage::Watch() {
+  Random looks = world().Stream("looks");
   while (history.violations.empty()) {
     int leases = 0;
     for (Machine& machine : machines) {
@@ -156,7 +157,7 @@ Task<> Stage::Watch() {
     if (leases > 1) {
       history.Violate("{} nodes hold a lease at {} ns", leases, world().now().count());
     }
-    co_await Sleep(random().Between(1ms, kLongestLook));
+    co_await Sleep(looks.Between(1ms, kLongestLook));
   }
 }
 

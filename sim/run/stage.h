@@ -15,6 +15,7 @@ class Stage : public Deployment {
   // Starts every machine.
   Stage(uint64_t seed, Plan drawn);
 
+  // For the checks that follow the faults. Clients and faults have streams of their own.
   Random& random() { return world().random(); }
   Machine& AnyMachine() { return random().Pick(machines); }
   // The leader of the newest epoch, or if none thinks that it leads, any machine.

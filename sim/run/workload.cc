@@ -8,46 +8,57 @@ constexpr Duration kTokenPromise = 60s;
 
 }  // namespace
 
-Workload::Workload(Stage& stage) : stage_(stage), random_(stage.random()), requests_(stage) {
-  std::vector<Action> actions =
-      Skewed<Action>(random_, {&Workload::Read, &Workload::Scan, &Workload::Audit,
-                               &Workload::WriteOnce, &Workload::WriteThenReadElsewhere,
-                               &Workload::ReadThenWrite, &Workload::WriteWithToken,
-                               &Workload::Pipeline, &Workload::PipelineReads, &Workload::UsePin});
-  actions.insert(actions.end(), {&Workload::WriteOnce, &Workload::WriteOnce, &Workload::Read});
-  if (random_.Chance(0.6)) actions.push_back(&Workload::Administer);
-  while (clients_.size() < stage.plan.clients) {
-    scope_.Spawn(Run(clients_.emplace_back(stage), actions));
-  }
+Workload::Workload(Stage& stage) : requests_(stage), flood_(stage, requests_.Split()) {
+  Random random = stage.world().Stream("workload");
+  const std::vector<Actor::Action> actions = Actor::DrawActions(random);
+  while (actors_.size() < stage.plan.clients)
+    actors_.emplace_back(stage, requests_.Split(), actions);
 }
 
-Task<> Workload::Run(Client& client, std::vector<Action> actions) {
+bool Workload::finished() const {
+  return flood_.finished() && std::ranges::all_of(actors_, &Actor::finished);
+}
+
+std::vector<Actor::Action> Actor::DrawActions(Random& random) {
+  std::vector<Action> actions = Skewed<Action>(
+      random, {&Actor::Read, &Actor::Scan, &Actor::Audit, &Actor::WriteOnce,
+               &Actor::WriteThenReadElsewhere, &Actor::ReadThenWrite, &Actor::WriteWithToken,
+               &Actor::Pipeline, &Actor::PipelineReads, &Actor::UsePin});
+  actions.insert(actions.end(), {&Actor::WriteOnce, &Actor::WriteOnce, &Actor::Read});
+  if (random.Chance(0.6)) actions.push_back(&Actor::Administer);
+  return actions;
+}
+
+Actor::Actor(Stage& stage, Requests requests, std::vector<Action> actions)
+    : stage_(stage), requests_(std::move(requests)) {
+  scope_.Spawn(Run(client_, std::move(actions)));
+}
+
+Task<> Actor::Run(Client& client, std::vector<Action> actions) {
   while (stage_.world().now() < stage_.plan.duration) {
     if (random_.Chance(0.7)) co_await Think();
-    if (!client.connected() || random_.Chance(0.1)) client.MoveTo(stage_.AnyMachine());
+    if (!client.connected() || random_.Chance(0.1)) client.MoveAnywhere();
     if (client.connected()) co_await (this->*random_.Pick(actions))(client);
   }
 }
 
-Task<const Operation*> Workload::Try(Client& client, Call call) {
+Task<const Operation*> Actor::Try(Client& client, Call call) {
   return Await(client, client.Send(std::move(call)));
 }
 
-Task<const Operation*> Workload::Await(Client& client, Future<const Operation*> answer) {
+Task<const Operation*> Actor::Await(Client& client, Future<const Operation*> answer) {
   const Operation* operation =
       co_await std::move(answer).OrAt(Now() + random_.Spread(20ms, 5s), nullptr);
   if (operation != nullptr) co_return operation->ok() ? operation : nullptr;
-  random_.Chance(0.1) ? client.HangUp() : client.MoveTo(stage_.AnyMachine());
+  random_.Chance(0.1) ? client.HangUp() : client.MoveAnywhere();
   co_return nullptr;
 }
 
-Task<> Workload::Read(Client& client) {
-  co_await Try(client, requests_.AnyGet(requests_.AnyWhen()));
-}
+Task<> Actor::Read(Client& client) { co_await Try(client, requests_.AnyGet(requests_.AnyWhen())); }
 
-Task<> Workload::Scan(Client& client) { return ScanAt(client, requests_.AnyWhen()); }
+Task<> Actor::Scan(Client& client) { return ScanAt(client, requests_.AnyWhen()); }
 
-Task<> Workload::ScanAt(Client& client, When when) {
+Task<> Actor::ScanAt(Client& client, When when) {
   RangeQuery query = requests_.AnyQuery();
   for (size_t pages = random_.Spread(1, 16); pages > 0; --pages) {
     if (const Operation* read = co_await Try(client, RangeCall{when, query})) {
@@ -56,30 +67,30 @@ Task<> Workload::ScanAt(Client& client, When when) {
       when = When::At(page.ts);
       (query.reverse ? query.range.upper : query.range.lower) = {*page.next, false};
     }
-    if (random_.Chance(0.3)) client.MoveTo(stage_.AnyMachine());
+    if (random_.Chance(0.3)) client.MoveAnywhere();
     if (random_.Chance(0.3)) co_await Think();
   }
 }
 
-Task<> Workload::Audit(Client& client) {
+Task<> Actor::Audit(Client& client) {
   co_await Try(client, random_.OneOf<Call>({HistoryCall{requests_.Key(), random_.Spread(1, 100)},
                                             HashCall{requests_.AnyWhen(), requests_.AnyRange()},
                                             PinsCall{}}));
 }
 
-Task<> Workload::WriteOnce(Client& client) {
+Task<> Actor::WriteOnce(Client& client) {
   const bool harmless = random_.Chance(0.1);
   Commit commit = harmless ? requests_.HarmlessCommit() : requests_.AnyCommit();
   co_await Try(client, CommitCall{&client.Prepare(std::move(commit), harmless)});
 }
 
-Task<> Workload::WriteThenReadElsewhere(Client& client) {
+Task<> Actor::WriteThenReadElsewhere(Client& client) {
   co_await WriteOnce(client);
-  client.MoveTo(stage_.AnyMachine());
+  client.MoveAnywhere();
   co_await Try(client, requests_.AnyGet(When::Latest()));
 }
 
-Task<> Workload::ReadThenWrite(Client& client) {
+Task<> Actor::ReadThenWrite(Client& client) {
   const std::string key = requests_.Key();
   const Operation* read = co_await Try(client, GetCall{requests_.AnyWhen(), {key}});
   if (read == nullptr) co_return;
@@ -88,7 +99,7 @@ Task<> Workload::ReadThenWrite(Client& client) {
   co_await Try(client, CommitCall{&client.Prepare(std::move(commit))});
 }
 
-Task<> Workload::WriteWithToken(Client& client) {
+Task<> Actor::WriteWithToken(Client& client) {
   Commit commit = requests_.AnyCommit();
   commit.token = fmt::format("token-{}", stage_.history.writes.size());
   if (random_.Chance(0.5)) commit.not_after = requests_.AnyDeadline();
@@ -100,7 +111,7 @@ Task<> Workload::WriteWithToken(Client& client) {
     Future<const Operation*> answer = client.Send(CommitCall{&write});
     if (random_.Chance(0.8)) acknowledged |= co_await Await(client, std::move(answer)) != nullptr;
     if (random_.Chance(0.3)) co_await Sleep(random_.Spread(1ms, stage_.plan.duration / 2));
-    client.MoveTo(stage_.AnyMachine());
+    client.MoveAnywhere();
   }
   if (!acknowledged || Now() >= end || random_.Chance(0.8)) co_return;
   Write& impostor = client.Prepare(commit);
@@ -108,14 +119,14 @@ Task<> Workload::WriteWithToken(Client& client) {
   co_await Try(client, CommitCall{&impostor});
 }
 
-Task<> Workload::DeliverLate(Write& write) {
+Task<> Actor::DeliverLate(Write& write) {
   const auto left = std::chrono::floor<Duration>(stage_.plan.duration - stage_.world().now());
   co_await Sleep(random_.Between(0s, std::max(left, Duration{})));
-  proxy_.MoveTo(stage_.AnyMachine());
+  proxy_.MoveAnywhere();
   std::ignore = proxy_.Send(CommitCall{&write});
 }
 
-Task<> Workload::Pipeline(Client& client) {
+Task<> Actor::Pipeline(Client& client) {
   const std::string key = requests_.Key();
   for (size_t left = random_.Spread(1, 24); left > 0; --left) {
     if (random_.Chance(0.15)) {
@@ -130,7 +141,7 @@ Task<> Workload::Pipeline(Client& client) {
 }
 
 // As an application that has one connection would send.
-Task<> Workload::PipelineReads(Client& client) {
+Task<> Actor::PipelineReads(Client& client) {
   const double write_share = random_.OneOf({0.0, 0.1, 0.4});
   for (size_t left = random_.Spread(1, 24); left > 0; --left) {
     const When when = random_.Chance(0.5) ? When::Latest() : requests_.AnyWhen();
@@ -147,7 +158,7 @@ Task<> Workload::PipelineReads(Client& client) {
   co_await Try(client, requests_.AnyGet(When::Recent()));
 }
 
-Task<> Workload::UsePin(Client& client) {
+Task<> Actor::UsePin(Client& client) {
   const Timestamp ts = requests_.PastTime();
   const Operation* granted = co_await Try(client, AdminCall{AddPin{ts, random_.Spread(1s, 5min)}});
   if (granted == nullptr) co_return;
@@ -160,13 +171,13 @@ Task<> Workload::UsePin(Client& client) {
   if (random_.Chance(0.6)) co_await Try(client, AdminCall{RemovePin{id}});
 }
 
-Task<> Workload::Administer(Client& client) {
+Task<> Actor::Administer(Client& client) {
   const SettingSpec& spec = random_.Pick(kSettingSpecs);
   Configure setting{{{std::string(spec.name), DrawSetting(random_, stage_.plan, spec)}}};
   if (const uint32_t deputies = stage_.plan.settings.deputies; deputies > 0) {
     setting.deputies = random_.OneOf({0U, deputies, deputies});
   }
-  const std::string successor = random_.Chance(0.5) ? stage_.AnyMachine().name() : "";
+  const std::string successor = random_.Chance(0.5) ? random_.Pick(stage_.machines).name() : "";
   co_await Try(client, random_.OneOf<Call>({AdminCall{setting}, CheckpointCall{}, CheckpointCall{},
                                             StepDownCall{successor}}));
 }

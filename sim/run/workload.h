@@ -8,18 +8,20 @@
 
 namespace varve::sim {
 
-// Clients that do all that a client can, at random.
-class Workload {
+// One client that does all that a client can, at random.
+class Actor {
  public:
-  // They start at once, and begin no action after the plan's duration.
-  explicit Workload(Stage& stage);
+  using Action = Task<> (Actor::*)(Client&);
 
-  // Whether they have stopped. Some answers may still be on their way.
-  bool finished() const { return scope_.empty() && flood_.finished(); }
+  // Some of the actions, several times over if they are to be likelier.
+  static std::vector<Action> DrawActions(Random& random);
+
+  // Starts at once, and begins no action after the plan's duration.
+  Actor(Stage& stage, Requests requests, std::vector<Action> actions);
+
+  bool finished() const { return scope_.empty(); }
 
  private:
-  using Action = Task<> (Workload::*)(Client&);
-
   Task<> Run(Client& client, std::vector<Action> actions);
   // Null if the call failed, or the client lost patience and moved to another node.
   Task<const Operation*> Try(Client& client, Call call);
@@ -42,12 +44,25 @@ class Workload {
   Task<> Administer(Client& client);
 
   Stage& stage_;
-  Random& random_;
+  Random random_ = stage_.world().Stream("actions");
   Requests requests_;
-  Flood flood_{stage_, requests_};
-  std::deque<Client> clients_;
+  Client client_{stage_};
   Client proxy_{stage_};
   TaskScope scope_;
+};
+
+// All the clients of a run.
+class Workload {
+ public:
+  explicit Workload(Stage& stage);
+
+  // Whether they have stopped. Some answers may still be on their way.
+  bool finished() const;
+
+ private:
+  Requests requests_;
+  Flood flood_;
+  std::deque<Actor> actors_;
 };
 
 }  // namespace varve::sim

@@ -47,7 +47,7 @@ class Process::Thread : public Executor {
 
   Instant Now() const override { return process_.Now(); }
   Timestamp WallTime() const override { return process_.WallTime(); }
-  uint64_t Random() override { return process_.world_.random().Next(); }
+  uint64_t Random() override { return draws_.Next(); }
 
   void Resume() {
     for (const auto& [timer, when] : std::exchange(stopped_timers_, {})) Schedule(timer, when);
@@ -57,7 +57,7 @@ class Process::Thread : public Executor {
   void Wake() {
     if (ready_.empty() || std::exchange(waking_, true)) return;
     const WorldTime longest = riding() ? kLongestPause : kLongestWake;
-    process_.world_.After(WorldTime(Random() % longest.count()), [this] {
+    process_.world_.After(WorldTime(wakes_.Below(longest.count())), [this] {
       waking_ = false;
       TakeTurn();
     });
@@ -107,6 +107,8 @@ class Process::Thread : public Executor {
   }
 
   Process& process_;
+  sim::Random draws_ = process_.world_.Stream("draws of " + process_.name_);
+  sim::Random wakes_ = process_.world_.Stream("wakes of " + process_.name_);
   std::vector<Callback> ready_;
   std::vector<Callback> running_;
   // Kept here and not in the world's events, so that a crash destroys them at once.
@@ -120,7 +122,7 @@ Process::Process(World& world, std::string name, ClockError error)
     : world_(world),
       name_(std::move(name)),
       error_(error),
-      origin_(world.random().Between(1s, 24h * 100)) {
+      origin_(world.Stream("uptime of " + name_).Between(1s, 24h * 100)) {
   AddExecutor();
 }
 

@@ -15,6 +15,9 @@ class Random : public SplitMix {
  public:
   using SplitMix::SplitMix;
 
+  // A stream of its own. However much is drawn from it, this one moves on by one draw.
+  Random Split() { return Random(Next()); }
+
   // Both ends are included.
   uint64_t Between(uint64_t least, uint64_t most) { return least + Below(most - least + 1); }
   Duration Between(Duration least, Duration most) {

@@ -24,6 +24,7 @@ struct SimNetwork::End {
     message ? copy.on_message(std::move(*message)) : copy.on_close();
   }
 
+  Random random;
   std::string address;
   std::string peer_address;
   std::weak_ptr<End> peer;
@@ -47,7 +48,7 @@ class SimNetwork::SimLink : public Link {
     end_->handlers = {};
     const std::shared_ptr<End> peer = end_->peer.lock();
     if (!peer) return;
-    Random& random = network_.world_.random();
+    Random& random = peer->random;
     if (random.Chance(0.5)) peer->incoming.resize(random.Below(peer->incoming.size() + 1));
     network_.Send(peer, std::nullopt);
   }
@@ -92,8 +93,11 @@ class SimNetwork::Listener : public Transport {
   std::unique_ptr<Link> Dial(const std::string& address, PeerService service) override {
     network_.ForgetClosedEnds();
     Executor& dialler = service == PeerService::kDeputy ? Executor::Current() : executor();
-    const auto near = std::make_shared<End>(End{process_.name(), address, {}, &dialler});
-    const auto far = std::make_shared<End>(End{address, process_.name(), near});
+    Random random = network_.world_.Stream(
+        fmt::format("link {} from {} to {}", static_cast<int>(service), process_.name(), address));
+    const auto near =
+        std::make_shared<End>(End{random.Split(), process_.name(), address, {}, &dialler});
+    const auto far = std::make_shared<End>(End{random.Split(), address, process_.name(), near});
     near->peer = far;
     near->service = far->service = service;
     near->dialler = far->dialler = process_.name();
@@ -168,8 +172,7 @@ void SimNetwork::Send(const std::shared_ptr<End>& to, std::optional<Bytes> messa
     message = Bytes(std::move(bytes));
   }
   if (message) to->unread_bytes += message->size();
-  const Duration latency =
-      world_.random().Between(conditions_.least_latency, conditions_.most_latency);
+  const Duration latency = to->random.Between(conditions_.least_latency, conditions_.most_latency);
   WorldTime passed = world_.now();
   const size_t bytes = message ? message->size() : 0;
   // TCP gives each connection its share of a bottleneck. Here a peer's links share one queue, which

@@ -176,10 +176,9 @@ SimStore::Request SimStore::Admit(const Process& client, StoreOp op,
     trap->caught_.push_back(*name);
     return {&client, trap->fate_, trap->released_.Wait()};
   }
-  if (!world_.random().Chance(conditions_.fault_rate)) return {&client};
-  return {&client,
-          world_.random().OneOf({Fate::kFail, Fate::kLoseReply, Fate::kLandLate, Fate::kLandTwice,
-                                 Fate::kHold, Fate::kHoldSync, Fate::kHoldReply})};
+  if (!faults_.Chance(conditions_.fault_rate)) return {&client};
+  return {&client, faults_.OneOf({Fate::kFail, Fate::kLoseReply, Fate::kLandLate, Fate::kLandTwice,
+                                  Fate::kHold, Fate::kHoldSync, Fate::kHoldReply})};
 }
 
 template <typename T, typename Effect>
@@ -210,7 +209,7 @@ Task<> SimStore::Serve(Request request, Effect effect, Promise<Result<T>> reply)
   if constexpr (std::is_same_v<T, Bytes>) {
     if (request.link != nullptr && result.ok()) co_await Cross(*request.link, result->size());
     if (fate == Fate::kGarble && result.ok() && !result->empty()) {
-      result = Flipped(*result, world_.random().Below(result->size()));
+      result = Flipped(*result, faults_.Below(result->size()));
     }
   }
   if (request.reads_id) {
@@ -230,11 +229,11 @@ Task<> SimStore::Serve(Request request, Effect effect, Promise<Result<T>> reply)
 
 Future<Done> SimStore::Hold(Request& request) {
   if (request.trap_released) return std::move(*request.trap_released);
-  return Sleep(world_.random().Spread(1ms, conditions_.longest_hold));
+  return Sleep(faults_.Spread(1ms, conditions_.longest_hold));
 }
 
 Future<Done> SimStore::Travel(size_t bytes) {
-  return Sleep(world_.random().Between(conditions_.least_latency, conditions_.most_latency) / 2 +
+  return Sleep(latencies_.Between(conditions_.least_latency, conditions_.most_latency) / 2 +
                Duration(bytes * 1'000'000 / conditions_.bytes_per_second));
 }
 
@@ -256,8 +255,8 @@ Task<Status> SimStore::Create(Request& request, const std::string& name, const B
   const auto [object, is_new] = objects_.try_emplace(
       name, Object{.bytes = bytes, .modified = Date(), .power_cuts = power_cuts_});
   const bool was_hidden = hidden_.erase(name) > 0;
-  if (!is_new && (was_hidden || (conditions_.replace_rate > 0 &&
-                                 world_.random().Chance(conditions_.replace_rate)))) {
+  if (!is_new &&
+      (was_hidden || (conditions_.replace_rate > 0 && faults_.Chance(conditions_.replace_rate)))) {
     object->second.bytes = bytes;
   } else if (!is_new) {
     if (!conditions_.may_misplace) co_await Travel();
@@ -345,12 +344,12 @@ bool SimStore::GetResident(const Process& client, std::string_view name, uint64_
   if (conditions_.resident_share == 0 || stalled_ || cut_off_.contains(client.name()) ||
       std::ranges::any_of(traps_, catches) || found == objects_.end() || hidden_.contains(name) ||
       offset + out.size() > found->second.bytes.size() ||
-      !world_.random().Chance(conditions_.resident_share)) {
+      !residence_.Chance(conditions_.resident_share)) {
     return false;
   }
   ++requests_[static_cast<size_t>(StoreOp::kGet)];
   found->second.bytes.view().copy(out.data(), out.size(), offset);
-  if (world_.random().Chance(conditions_.fault_rate)) out[world_.random().Below(out.size())] ^= 1;
+  if (residence_.Chance(conditions_.fault_rate)) out[residence_.Below(out.size())] ^= 1;
   return true;
 }
 
@@ -404,15 +403,14 @@ void SimStore::CutPower(double loss) {
   ++power_cuts_;
   found_unsynced_.clear();
   for (auto& [name, object] : objects_) {
-    if (!object.synced && object.before && world_.random().Chance(loss / 2)) {
+    if (!object.synced && object.before && faults_.Chance(loss / 2)) {
       object = {.bytes = *object.before, .synced = true, .modified = object.modified};
     }
   }
-  std::erase_if(objects_, [&](const auto& object) {
-    return !object.second.synced && world_.random().Chance(loss);
-  });
+  std::erase_if(objects_,
+                [&](const auto& object) { return !object.second.synced && faults_.Chance(loss); });
   for (Deleted& deleted : std::exchange(deleted_, {})) {
-    if (deleted.when + kDeleteSyncDelay >= world_.now() && world_.random().Chance(loss)) {
+    if (deleted.when + kDeleteSyncDelay >= world_.now() && faults_.Chance(loss)) {
       objects_.try_emplace(std::move(deleted.name), std::move(deleted.object));
     }
   }

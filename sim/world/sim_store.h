@@ -208,6 +208,9 @@ class SimStore {
 
   World& world_;
   Process& process_;
+  Random latencies_ = world_.Stream("store's latencies");
+  Random faults_ = world_.Stream("store's faults");
+  Random residence_ = world_.Stream("store's page cache");
   StoreConditions conditions_;
   std::map<std::string, Object, std::less<>> objects_;
   std::list<Deleted> deleted_;  // Oldest first.

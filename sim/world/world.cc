@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/envelope.h"
 #include "sim/world/process.h"
 
 namespace varve::sim {
 
-World::World(uint64_t seed) : random_(Random(seed).Next()) {}
+World::World(uint64_t seed) : seed_(Random(seed).Next()) {}
 
 World::~World() {
   for (const auto& process : processes_) process->Crash();
@@ -15,6 +16,10 @@ World::~World() {
 
 Process& World::AddProcess(std::string name, ClockError error) {
   return *processes_.emplace_back(std::make_unique<Process>(*this, std::move(name), error));
+}
+
+Random World::Stream(const std::string& name) {
+  return Random(Checksum(name, seed_ + streams_[name]++));
 }
 
 bool World::Later(const Event& a, const Event& b) {

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -41,6 +42,10 @@ class World {
   Process& AddProcess(std::string name, ClockError error = {});
 
   WorldTime now() const { return now_; }
+  // A new stream, which depends only on the seed, the name, and how many had that name before it.
+  // Each component draws from its own, so that a change in one leaves the others' draws alone.
+  Random Stream(const std::string& name);
+  // The stream for a test's own draws.
   Random& random() { return random_; }
 
   // Runs `event` outside any process.
@@ -69,7 +74,9 @@ class World {
   // False, and the time is then `limit`, if no event is due by `limit`.
   bool Step(WorldTime limit);
 
-  Random random_;
+  uint64_t seed_;
+  std::map<std::string, uint64_t> streams_;  // How many have each name.
+  Random random_ = Stream("test");
   WorldTime now_{};
   uint64_t trace_ = 0;
   uint64_t events_added_ = 0;

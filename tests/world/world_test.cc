@@ -25,6 +25,19 @@ TEST(World, SeedDecidesTheWholeRun) {
   EXPECT_NE(TraceOfFaultyCreates(1), TraceOfFaultyCreates(2));
 }
 
+TEST(World, AStreamDependsOnlyOnTheSeedAndItsOwnName) {
+  World quiet(1);
+  World busy(1);
+  busy.random().Next();
+  busy.Stream("other").Next();
+  busy.AddProcess("node").executor().Random();
+  const uint64_t first = quiet.Stream("mine").Next();
+  EXPECT_EQ(busy.Stream("mine").Next(), first);
+  EXPECT_NE(busy.Stream("mine").Next(), first);
+  EXPECT_NE(quiet.Stream("other").Next(), first);
+  EXPECT_NE(World(2).Stream("mine").Next(), first);
+}
+
 TEST(World, TimersFollowTheDriftingClockAndWaitOutAPause) {
   World world;
   Process& slow = world.AddProcess("slow", {.drift_ppm = -10'000});

@@ -79,8 +79,11 @@ TEST_F(NarrowStore, IsReplayedAtTheSpeedOfTheLink) {
 TEST_F(NarrowStore, CarriesWhatItCanAndKeepsTheLease) {
   const int64_t epoch = EpochOf(leader_);
   const SimStore::Trap doubts(cluster_.store(), {StoreOp::kCreate, "epochs/"}, Fate::kNormal);
+  // A new cluster's first reserve would take more. With it whole, the first round has the link to
+  // itself, and three more follow.
+  cluster_.RunFor(1s);
   NarrowAll(2'500'000);
-  for (int round = 0; round < 3; ++round) EXPECT_GT(Load(2000).committed, 800);
+  for (int round = 0; round < 4; ++round) EXPECT_GT(Load(2000).committed, 800);
   for (int round = 0; round < 2; ++round) EXPECT_GE(Load(20, 100).committed, 8);
   EXPECT_EQ(failed_reads_, 0);
   EXPECT_EQ(EpochOf(leader_), epoch);

@@ -28,19 +28,24 @@ TEST(DateSettling, GoesByTheLogAndNotByTheTimeThatPasses) {
 }
 
 TEST(DateSettling, IsAwaitedByANodeThatReadsTheEndOfAnOutageBeforeItHearsTheLeader) {
-  TestCluster cluster({.nodes = 1});
-  TestNode& follower = cluster.AddNode({.may_lead = false});
-  follower.Put("k", "v");
-  for (TestNode& node : cluster.nodes()) node.CutOffFromStore();
-  cluster.RunFor(4s);
-  const Timestamp date = cluster.outside().WallTime();
-  cluster.RunFor(4s);
-  cluster.Heal();
-  follower.Isolate();
-  cluster.WaitUntil([&] { return follower.view()->applied_ts() > date; }, "a later batch");
-  ASSERT_LT(follower.view()->dated_ts, date);
-  ASSERT_GT(follower.view()->Lag(follower.view()->applied_by), kMaxLag);
-  EXPECT_EQ(follower.Get("k", When::Date(date)), "v");
+  // In about half of the seeds, the follower reads the batch before it finds the end of the log.
+  int read_while_behind = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    TestCluster cluster({.nodes = 1, .seed = seed});
+    TestNode& follower = cluster.AddNode({.may_lead = false});
+    follower.Put("k", "v");
+    for (TestNode& node : cluster.nodes()) node.CutOffFromStore();
+    cluster.RunFor(4s);
+    const Timestamp date = cluster.outside().WallTime();
+    cluster.RunFor(4s);
+    cluster.Heal();
+    follower.Isolate();
+    cluster.WaitUntil([&] { return follower.view()->applied_ts() > date; }, "a later batch");
+    ASSERT_LT(follower.view()->dated_ts, date);
+    if (follower.view()->Lag(follower.view()->applied_by) > kMaxLag) ++read_while_behind;
+    EXPECT_EQ(follower.Get("k", When::Date(date)), "v");
+  }
+  EXPECT_GT(read_while_behind, 0);
 }
 
 TEST(PinFromAStall, OpenBugKeepsNoDateUntilItLanded) {

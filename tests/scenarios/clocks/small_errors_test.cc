@@ -6,29 +6,36 @@
 namespace varve::sim {
 namespace {
 
+TestNode& AddNodeBehindTheStore(TestCluster& cluster, Duration by) {
+  cluster.store().conditions().dates = StoreDates::kWholeSeconds;
+  cluster.store().StepWallClock(by);
+  TestNode& node = cluster.AddNode({.trust_clock = false});
+  node.Put("k", "old");
+  cluster.RunFor(10s);
+  return node;
+}
+
 class LoneClock : public testing::Test {
  protected:
-  TestNode& StartBehindTheStore(Duration by) {
-    cluster_.store().conditions().dates = StoreDates::kWholeSeconds;
-    cluster_.store().StepWallClock(by);
-    TestNode& node = cluster_.AddNode({.trust_clock = false});
-    node.Put("k", "old");
-    cluster_.RunFor(10s);
-    return node;
-  }
+  TestNode& StartBehindTheStore(Duration by) { return AddNodeBehindTheStore(cluster_, by); }
 
   TestCluster cluster_{{.nodes = 0}};
 };
 
-TEST_F(LoneClock, OpenBugShiftsDatesIfItIsOnlyALittleSlow) {
+// It shows in about half of the seeds.
+TEST(LoneClockInAnySeed, OpenBugShiftsDatesIfItIsOnlyALittleSlow) {
   constexpr Duration kError = 100ms;
-  TestNode& node = StartBehindTheStore(kError);
-  const When date = When::Date(cluster_.outside().WallTime() + kError);
-  cluster_.RunFor(75ms);
-  node.Put("k", "new");
-  cluster_.RunFor(10s);
-  const std::string found = node.Get("k", date);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, testing::AnyOf("old", "ERR")), "new");
+  std::vector<std::string> found;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    TestCluster cluster({.nodes = 0, .seed = seed});
+    TestNode& node = AddNodeBehindTheStore(cluster, kError);
+    const When date = When::Date(cluster.outside().WallTime() + kError);
+    cluster.RunFor(75ms);
+    node.Put("k", "new");
+    cluster.RunFor(10s);
+    found.push_back(node.Get("k", date));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found, testing::Each(testing::AnyOf("old", "ERR"))), "new");
 }
 
 // A freeze of the node with its clocks would look the same.
