@@ -1,6 +1,8 @@
 # make           build build/varve
 # make demo      build, and run the main job on a local cluster
+# make quick     run the unit tests, the scenarios and 200 simulated clusters
 # make test      run the tests
+# make soak      run every test that has a seed on fresh ones: SEEDS simulations, ROUNDS of the rest
 # make audit     check the promises in the docs from outside, under faults
 # make lint      check formatting, types and layering
 # make sanitize  run the tests under ASan+UBSan and TSan
@@ -18,12 +20,19 @@ CLUSTER_JOBS := $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 FUZZ_SECONDS ?= 60
 PREFIX ?= /usr/local
 
+# Every run of a commit makes the same draws. Never change this to pass: `make soak` tries others.
+SEED ?= 1
+SEEDS ?= 10000
+ROUNDS ?= 1
+export RC_PARAMS = seed=$(SEED)
+
 # Debian's modules belong to Debian's Python. loadgroup deals the tests out one by one, in order.
 PYTEST := /usr/bin/python3 -m pytest --dist loadgroup --durations 20
+ctest = ctest --test-dir build/$1 --parallel $(TEST_JOBS) --output-on-failure --progress --timeout 900
 SANITIZERS := asan tsan
 
-.PHONY: all demo test test-s3 audit audit-directory audit-s3 audit-deputies audit-checker models \
-  steady-pipelines planted-bugs sanitize fuzz lint deb wheel install clean
+.PHONY: all demo quick soak test test-s3 audit audit-directory audit-s3 audit-deputies audit-checker models \
+  steady-pipelines properties sweep sweep-deputies sweep-failing-minio planted-bugs sanitize fuzz lint deb wheel install clean
 .SECONDARY:
 # Only .ci/schedule.mk knows which targets can share the machine.
 ifndef SCHEDULED
@@ -34,6 +43,13 @@ all: build-release
 
 demo: all
 	build/varve demo
+
+quick: build-check
+	$(call ctest,check) --exclude-regex '^Simulation\.'
+	build/check/sim/varve-sim --jobs $(TEST_JOBS) --count 200
+
+soak:
+	scripts/soak $(SEEDS) $(ROUNDS)
 
 test: all ctest-check audit e2e-directory faults-directory models
 
@@ -50,13 +66,13 @@ $(SANITIZERS:%=e2e-%): e2e-%: build-%
 	VARVE_BINARY=build/$*/varve $(PYTEST) -n $(CLUSTER_JOBS) tests/e2e
 
 faults-directory faults-s3: faults-%: all build-check
-	VARVE_TEST_STORE=$* $(PYTEST) -n $(CLUSTER_JOBS) --maxprocesses 4 tests/faults
+	VARVE_TEST_STORE=$* VARVE_TEST_SEED=$(SEED) $(PYTEST) -n $(CLUSTER_JOBS) --maxprocesses 4 tests/faults
 
 steady-pipelines: all packages-test
 	$(PYTEST) -n 1 tests/e2e/limits/try_steady_pipelines.py
 
 # With so small a fan-out, followers relay even in a small cluster.
-AUDIT := tests/audit/run --serve='--fan-out 2'
+AUDIT := tests/audit/run --seed $(SEED) --serve='--fan-out 2'
 
 audit: audit-checker audit-deputies
 
@@ -77,11 +93,24 @@ audit-checker: audit-directory
 models: packages-test
 	JOBS=$(TEST_JOBS) model/check
 
+SWEEP = build/check/sim/varve-sim --jobs $(TEST_JOBS) --first $(SEED) --count $(SEEDS)
+
+sweep: build-check
+	$(SWEEP)
+
+sweep-deputies sweep-failing-minio: sweep-%: build-check
+	$(SWEEP) --$*
+
+# The programs whose tests draw their cases with RapidCheck.
+properties: build-check
+	for folder in $$(grep -rl rapidcheck tests --include '*.cc' | cut -d/ -f2 | sort -u); do \
+	  build/check/tests/$${folder}_test --gtest_brief=1 || exit; done
+
 planted-bugs: build-check
 	scripts/planted_bugs.py --jobs $(TEST_JOBS)
 
 fuzz: build-fuzz
-	tests/fuzz/run $(FUZZ_SECONDS)
+	tests/fuzz/run $(SEED) $(FUZZ_SECONDS)
 
 lint: packages-lint build-lint
 	JOBS=$(JOBS) scripts/lint
@@ -106,7 +135,7 @@ clean:
 	rm -rf build
 
 ctest-%: build-%
-	ctest --test-dir build/$* --parallel $(TEST_JOBS) --output-on-failure --progress --timeout 900
+	$(call ctest,$*)
 
 build-%: configure-%
 	cmake --build --preset $* --parallel $(JOBS)

@@ -54,7 +54,7 @@ def _parse_options() -> argparse.Namespace:
     add("--seconds", type=int, default=0, help="run for at least this long, and then check space")
     add("--faults", type=int, default=0, help="at least this many, and one of each kind")
     add("--only", nargs="+", metavar="KIND", help="only these kinds of fault")
-    add("--seed", type=int, default=random.randrange(10**6), help="fixes the order of the faults")
+    add("--seed", type=int, default=random.randrange(10**6), help="for the faults and the load")
     add("--out", type=Path, help="a new directory for the history and the nodes' logs")
     return parser.parse_args()
 
@@ -106,7 +106,7 @@ async def _strike_under_load(
     workers = [
         await spawn(
             options.out / "clients.log",
-            *(sys.executable, "-m", worker.__name__, options.out, name, readers, gap),
+            *(sys.executable, "-m", worker.__name__, options.out, options.seed, name, readers, gap),
             *cluster.nodes,
         )
         for name, readers in {worker.WRITERS: 0, worker.SIDE_WRITERS: 0, **shares}.items()

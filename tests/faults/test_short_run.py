@@ -1,4 +1,7 @@
-"""Short runs of a real cluster. VARVE_TEST_STORE=s3 puts its store in MinIO."""
+"""Short runs of a real cluster.
+
+VARVE_TEST_STORE=s3 puts its store in MinIO, and VARVE_TEST_SEED gives another seed than 1.
+"""
 
 import os
 import shutil
@@ -21,7 +24,8 @@ def command(tmp_path):
     store = "minio" if os.environ.get("VARVE_TEST_STORE") == "s3" else "directory"
     if store == "minio" and shutil.which("minio") is None:
         lacks("minio on PATH, from conda-forge's minio-server")
-    return [RUN, "--store", store, "--out", tmp_path / "run"]
+    seed = os.environ.get("VARVE_TEST_SEED", "1")
+    return [RUN, "--store", store, "--seed", seed, "--out", tmp_path / "run"]
 
 
 def test_promises_hold_through_every_kind_of_fault(command):

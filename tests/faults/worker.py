@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import random
 import sys
 from pathlib import Path
 
@@ -18,6 +19,7 @@ class _StoppedError(Exception):
 
 
 async def _main(options: argparse.Namespace) -> None:
+    random.seed(f"{options.seed} {options.name}")
     recorder = Recorder(options.directory, options.name)
     load = Load(recorder, options.nodes, options.name)
     try:
@@ -38,6 +40,7 @@ async def _main(options: argparse.Namespace) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
+    parser.add_argument("seed", type=int)
     parser.add_argument("name", help=f"{WRITERS}, {SIDE_WRITERS}, or any other for readers")
     parser.add_argument("readers", type=int)
     parser.add_argument("gap", type=float, help="mean seconds between a reader's requests")
