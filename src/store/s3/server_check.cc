@@ -221,11 +221,13 @@ Task<Status> CheckMinio(S3Channel& channel, ServerKind kind) {
   CO_RETURN_IF_ERROR(CheckSets(drives));
   CO_RETURN_IF_ERROR(CheckPools(storage));
   if (to_write == 0) CO_RETURN_IF_ERROR(co_await CheckParity(channel, storage));
-  CO_RETURN_IF_ERROR(co_await CheckVersionsAreNamed(channel, is_minio));
-  const int64_t away = CountAway(drives);
-  if (away > 0) co_return co_await CheckStoreIsNotEmpty(channel, away);
-  // Only now, since the answer would wait 10 s for a server that is away.
-  co_return co_await CheckSyncSetting(channel, is_minio);
+  if (const int64_t away = CountAway(drives); away > 0) {
+    CO_RETURN_IF_ERROR(co_await CheckStoreIsNotEmpty(channel, away));
+  } else {
+    // The answer would wait 10 s for a server that is away.
+    CO_RETURN_IF_ERROR(co_await CheckSyncSetting(channel, is_minio));
+  }
+  co_return co_await CheckVersionsAreNamed(channel, is_minio);
 }
 
 Status CheckSyncs(const S3Settings& settings, ServerKind kind) {

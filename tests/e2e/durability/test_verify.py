@@ -127,9 +127,10 @@ def test_every_bad_object_is_named(store):
 def test_two_leaders_of_one_epoch_are_named(store, start_cluster, tmp_path):
     twin = shutil.copytree(store, tmp_path / "twin")
     for each in (store, twin):
+        varve("takeover", "--store-has-moved", "--store", each)
         start_cluster(nodes=1, store=each).leader().stop()
     varve("verify", "--store", store)
-    (rival,) = twin.glob(f"log/{2:016x}-*")
+    (rival,) = twin.glob(f"log/{3:016x}-*")
     shutil.copytree(rival, store / "log" / rival.name)
     result = varve("verify", "--store", store, check=False)
     assert (result.returncode, "two leaders of one epoch" in result.stdout) == (1, True), result
@@ -142,6 +143,7 @@ def test_store_with_no_cluster_is_a_usage_error(tmp_path):
 
 
 def test_deleted_roots_are_not_missed_but_a_lost_milestone_is(store, start_cluster):
+    varve("takeover", "--store-has-moved", "--store", store)
     node = start_cluster(nodes=1, store=store).nodes[0]
     while not any(store.glob(f"roots/{258:016x}-*")):
         node.call("CHECKPOINT")
