@@ -80,11 +80,15 @@ ClusterClock::ClusterClock(Store& store, const View& view)
   HearNodes({{{began_behind_, began_behind_}, Timestamp::Max()}});
   Step({}, {});
   UndatedBatches batches = *view.undated;
+  std::optional<Epoch> doubted;
   for (UndatedBatch& batch : batches) {
     batch.has_commits &= batch.closed.ts > view.dated_ts;
     const UndatedBatch& last =
         *std::ranges::find(batches | std::views::reverse, batch.epoch, &UndatedBatch::epoch);
-    if (batch.has_commits && batch.changes_rows && !TellsOfConfirmation(last, batch)) {
+    // A date that shows a batch shows all earlier ones too.
+    const bool shows_rows = batch.changes_rows || doubted == batch.epoch;
+    if (batch.has_commits && shows_rows && !TellsOfConfirmation(last, batch)) {
+      doubted = batch.epoch;
       REACHED("clock.confirmation_never_logged");
       batch.in_doubt_until = span_from_.ts;
     } else if (const LateBatches::Entry* late = view.late.Find(batch.slot)) {

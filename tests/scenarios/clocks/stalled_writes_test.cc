@@ -145,6 +145,24 @@ TEST_F(ExactDates, AreRefusedThroughAStallThatDeputiesOutlast) {
 
 INSTANTIATE_TEST_SUITE_P(Nodes, NeverConfirmed, testing::Values(1, 3));
 
+TEST_F(ExactDates, AreRefusedThoughALaterBatchChangedNoRow) {
+  cluster_.store().conditions().dates = StoreDates::kExact;
+  TestNode& node = AddNodes(1);
+  SimStore::Trap records(cluster_.store(), Creates("log/", node), Fate::kHoldReply);
+  auto write = node.SubmitAsync(Write(OpKind::kPut, "k", "new"));
+  cluster_.RunFor(10ms);
+  auto pin = node.SubmitAsync(AddPin{AddPin::kNow, 1min});
+  cluster_.RunFor(3s);
+  const Timestamp date = TrueDate() - kTooSoon;
+  ASSERT_EQ(node.Get("k"), "old");
+  node.Kill();
+  records.Release();
+  node.Start();
+  cluster_.RunFor(10s);
+  ASSERT_EQ(node.view()->state->pins.size(), 1);
+  EXPECT_EQ(node.Get("k", When::Date(date)), "ERR");
+}
+
 // By the clock that stood still, the write was confirmed at once, and the log says so.
 class ConfirmedAtAThaw : public ExactDates, public testing::WithParamInterface<bool> {};
 
