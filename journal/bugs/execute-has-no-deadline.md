@@ -1,6 +1,6 @@
 # A write that Python's `execute` gave up on could land later
 
-State: fixed, unless the node runs 0.3.0
+State: fixed. The client no longer drops the deadline for a node of 0.3.0 ([Old releases](../old-releases.md)).
 
 Cost: such a call is given up after `timeout`, like any write, and raises 3 s after that. A `GETDEL` of a huge value from a slow store may need a longer `timeout`.
 

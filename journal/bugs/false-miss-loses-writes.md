@@ -1,6 +1,6 @@
 # MinIO's "not found" cut the log short, and let two nodes lead
 
-State: fixed, for epochs that this release begins
+State: fixed. No node follows or succeeds an epoch that has no latches ([Old releases](../old-releases.md)).
 
 Cost: on S3 servers other than Amazon's, one more request in a row for each commit and four or five for each election. While an object that they need is out of sight, writes and failovers wait.
 

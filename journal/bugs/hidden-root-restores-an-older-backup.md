@@ -1,6 +1,6 @@
 # With MinIO's drives away in turn, `restore` gave an older backup as the latest
 
-State: fixed, unless the backup that stopped was run with 0.3.0, and drives hid from it the voucher of the one before, but not its root or manifest
+State: fixed. Release 0.3.0 refuses a backup store once that has a backup in format 4 ([Old releases](../old-releases.md)).
 
 Cost: one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it. Each root takes about seven more small requests. After a backup that stopped as it committed, or one of an earlier release, `backup` and `restore --at LATEST` wait 2.3 s, and fail while a drive is away
 

@@ -1,6 +1,6 @@
 # A leader of 0.2.0 acknowledges a write after the upgrade, if the store lets its creates replace objects
 
-State: open
+State: fixed. A store that can replace objects is upgraded offline, with its old nodes stopped ([Old releases](../old-releases.md)).
 
 Cost: none
 

@@ -1,6 +1,6 @@
 # Whoever could read the store could join as a peer, with no password
 
-State: fixed. In an upgraded cluster, that is an hour after the last node of 0.3.0 has left.
+State: fixed. Every peer must prove the password, in an upgraded cluster too ([Old releases](../old-releases.md)).
 
 Cost: nodes with different passwords no longer link. Peers have a version 7, and `cluster` an optional field. Until the change, each node of an upgraded cluster looks at the store every 2 s, and at the change
 every link is made again. Going back to 0.3.0 then takes one more step.

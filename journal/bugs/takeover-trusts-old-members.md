@@ -1,6 +1,6 @@
 # During an upgrade, `takeover` outwaited panels that never lapse
 
-State: fixed
+State: fixed. Nodes of 0.3.0 no longer run beside this release, and `varve upgrade` has replaced `--panel-is-dead` ([Old releases](../old-releases.md)).
 
 Cost: a takeover from a leader of 0.3.0 needs `--panel-is-dead`; fresh reads wait for the store until enough followers are upgraded; nobody leads for 32 s after a takeover by the old tool
 

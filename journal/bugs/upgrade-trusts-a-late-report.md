@@ -1,6 +1,6 @@
 # An upgrade lost the last writes, if MinIO hid them and reported no drive away
 
-State: fixed for read errors, for an outage that has just begun, and for a report that is refused. Open if MinIO gives no sign, where no fix can exist.
+State: fixed. On such a store a node refuses an old log, and `varve upgrade --through TS` needs the log to reach that timestamp ([Old releases](../old-releases.md)). `tests/e2e/durability/test_offline_upgrade.py` has the tests. What follows is the first fix, which is deleted.
 
 Cost: on a MinIO with several drives, 2.3 s more to close a log of 0.2.0 or earlier, or to succeed 0.3.0, even after its handover or in a store that it only made. Both wait while a drive keeps failing.
 

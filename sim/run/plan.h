@@ -28,7 +28,6 @@ struct Plan {
   Settings settings;
   std::vector<NodeOptions> nodes;
   StoreConditions store;
-  // A store that needs them but was made by 0.3.0 has its first election without.
   bool starts_with_latches = false;
   NetworkConditions network;
 

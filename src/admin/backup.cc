@@ -12,6 +12,7 @@
 #include "base/quantities.h"
 #include "client/pin.h"
 #include "custody/owned_store.h"
+#include "layers/check_format.h"
 #include "store/date.h"
 #include "store/drives.h"
 
@@ -39,6 +40,14 @@ Task<Result<Settings>> FetchSettings(client::Client& client) {
   co_return settings;
 }
 
+// Fails if the cluster may hold what this release would leave out of a backup.
+Task<Result<FormatNumber>> FetchFormat(client::Client& client) {
+  CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
+  const auto format = static_cast<FormatNumber>(info.Integer("varve_format"));
+  CO_RETURN_IF_ERROR(CheckFormat(format));
+  co_return format;
+}
+
 struct Request {
   ClusterId source;
   Timestamp ts;
@@ -46,13 +55,16 @@ struct Request {
   std::optional<size_t> keep;
   // How far the cluster's clock is ahead of the date. A restore must skip that much more (G3).
   Duration lead{};
+  FormatNumber format = 0;  // The cluster's.
 };
 
 Manifest WithBackup(Manifest manifest, const Request& request) {
-  const auto& [source, ts, settings, keep, lead] = request;
+  const auto& [source, ts, settings, keep, lead, format] = request;
   manifest.cut.time = {ts, lead};
   ClusterState& state = manifest.cut.state;
   state.settings = settings;
+  // No higher than it need be, so that the backup is still of use if an upgrade is undone.
+  state.format = std::max(state.format, format);
   state.pins.push_back({.id = static_cast<int64_t>(source.value), .ts = ts});
   return Keeping(std::move(manifest), keep.value_or(kBackupsKeptByDefault));
 }
@@ -238,6 +250,7 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
   }
   CO_RETURN_IF_ERROR(descends);
   CO_ASSIGN_OR_RETURN(const Settings settings, co_await FetchSettings(client));
+  CO_ASSIGN_OR_RETURN(const FormatNumber format, co_await FetchFormat(client));
   // The last backup may have been killed between its root and its sweep.
   CO_RETURN_IF_ERROR(co_await SweepIfUnrivalled(before));
   CO_ASSIGN_OR_RETURN(const int64_t now, co_await client.CallForInteger({"NOW"}));
@@ -249,7 +262,7 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
         "it and back up again",
         lead / 1ms);
   }
-  const Request request{lineage.id, ts, settings, options.keep, std::max(lead, Duration{})};
+  const Request request{lineage.id, ts, settings, options.keep, std::max(lead, Duration{}), format};
 
   CO_ASSIGN_OR_RETURN(Backups backups, co_await ResumeOrStartOver(client, ts, before));
   CopyTally tally;

@@ -131,8 +131,6 @@ Manifest Renumbered(Manifest manifest) {
   manifest.ref = {manifest.ref.id + 1, Executor::Current().Random()};
   manifest.closed_job_ticket = manifest.closed_job_ticket + kTicketsToARoot;
   manifest.cut.state.closed_blob_ticket = manifest.closed_job_ticket;
-  // A backup that is taken during an upgrade must still be of use if the upgrade is undone.
-  manifest.cut.state.format = kFirstExtensibleFormat;
   return manifest;
 }
 

@@ -37,8 +37,6 @@ class Link {
   virtual size_t queued_bytes() const = 0;
   // Whether anything that was flushed has yet to leave this machine.
   virtual bool backed_up() const = 0;
-  // Whether the other end runs release 0.3.0. Known once a message has come from it.
-  virtual bool peer_is_old() const { return false; }
 };
 
 // What a link is for. The dialler names it, and the other end has a handler for each.

@@ -30,7 +30,7 @@ struct Identity {
   OptionalFields optional_fields;
   // A restore repeats its origin here, since the store could miss the other object unnoticed.
   std::optional<Origin> origin;
-  // Set in a cluster that was made after 0.3.0, whose peers prove the password from the start.
+  // Without this, a node of 0.4.0 takes peers that do not prove the password.
   std::optional<Done> no_old_peers;
 };
 
@@ -51,8 +51,8 @@ Task<Result<std::vector<Round>>> MakeFirstRounds(Store& store, ClusterId cluster
 
 // Writes checkpoint 0 and then the first root. `tree` is empty, except in a restore, and holds no
 // row or ticket later than `ts`. Reads below `horizon` are refused. A restore gives its date, and
-// then the cluster does not know what came after `ts` (G3). Only `init` gives a `format`, so that a
-// newer tool's backup or restore does not shut out the release that the nodes still run.
+// then the cluster does not know what came after `ts` (G3). It gives the backup's `format` too,
+// so that a newer tool does not shut out the release that the nodes still run.
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
                             Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on = {},
                             std::vector<Round> rounds = {},

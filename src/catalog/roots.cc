@@ -1,9 +1,7 @@
 #include "catalog/roots.h"
 
 #include <algorithm>
-#include <numeric>
 #include <optional>
-#include <ranges>
 
 #include <spdlog/spdlog.h>
 
@@ -20,37 +18,8 @@
 namespace varve {
 namespace {
 
-constexpr int64_t kMarkedRoot = 2;
 // A search is repeated at each end of the log, and a listing costs more than a look.
 constexpr Duration kAnchorInterval = 2s;
-
-// Like a root that a late create has brought back, it names a checkpoint that is long gone, and the
-// next milestone hides it (L7).
-Task<Status> KeepMarkedRoot(Store& store, ClusterId cluster) {
-  const std::string name = RootName(kMarkedRoot);
-  const Result<Bytes> found = co_await store.Get(name, {Lane::kBulk});
-  if (found.ok() && EnvelopeVersion(*found) > 1) co_return kOk;
-  if (found.ok()) CO_RETURN_IF_ERROR(co_await store.Delete({name}));
-  const Bytes mark = Seal(cluster, name, Root{.number = kMarkedRoot});
-  co_return co_await CreateExactly(store, name, mark, Lane::kBulk, 10s);
-}
-
-// The index in `numbers` of a root that release 0.1.0 refuses, and that follows all its own.
-Task<Result<size_t>> FindFirstRefused(Store& store, ClusterId cluster,
-                                      const std::vector<int64_t>& numbers) {
-  size_t first = 0;
-  for (size_t end = numbers.size(); first < end;) {
-    const size_t middle = std::midpoint(first, end);
-    const std::string name = RootName(numbers[middle]);
-    CO_ASSIGN_OR_RETURN(const Bytes object, co_await store.Get(name, {Lane::kBulk}));
-    if (UnsealRoot(cluster, name, object).ok() && EnvelopeVersion(object) > 1) {
-      end = middle;
-    } else {
-      first = middle + 1;
-    }
-  }
-  co_return first;
-}
 
 // Fails with kNotFound if the store is proved to have no cluster's id.
 Task<Result<RootOwner>> ReadOwner(Store& store, ClusterId cluster) {
@@ -104,27 +73,18 @@ Task<Result<std::vector<int64_t>>> ListRoots(Store& store, RootOwner owner, int6
 }
 
 Task<Status> CollectRoots(Store& store, ClusterId cluster, int64_t newest) {
-  if (!MayBeDeleted(kMarkedRoot, newest)) co_return kOk;
+  if (!MayBeDeleted(2, newest)) co_return kOk;
   CO_ASSIGN_OR_RETURN(const RootOwner owner, co_await LoadRootOwner(store, cluster));
-  // A store that has no room for the mark needs the deletes all the more.
-  Status marked = kOk;
-  if (!owner) marked = co_await KeepMarkedRoot(store, cluster);
-  if (!marked.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(marked);
-  CO_ASSIGN_OR_RETURN(std::vector<int64_t> numbers,
+  CO_ASSIGN_OR_RETURN(const std::vector<int64_t> numbers,
                       co_await ListRoots(store, owner, 0, Lane::kBulk));
-  size_t last_spared = 0;
-  if (!owner) {
-    std::erase(numbers, kMarkedRoot);
-    CO_ASSIGN_OR_RETURN(last_spared, co_await FindFirstRefused(store, cluster, numbers));
-  }
   std::vector<std::string> names;
-  for (const int64_t number : numbers | std::views::drop(last_spared + 1)) {
+  for (const int64_t number : numbers) {
     if (PLANTED_BUG("milestone_deleted") ? number < newest : MayBeDeleted(number, newest)) {
       names.push_back(RootName(number, owner));
     }
   }
   if (!names.empty()) CO_RETURN_IF_ERROR(co_await store.Delete(std::move(names)));
-  co_return marked;
+  co_return kOk;
 }
 
 Result<Root> UnsealRoot(ClusterId cluster, std::string_view name, const Bytes& object) {

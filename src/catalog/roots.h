@@ -55,9 +55,7 @@ constexpr bool MayBeDeleted(int64_t number, int64_t newest) {
 Task<Result<std::vector<int64_t>>> ListRoots(Store& store, RootOwner owner = {}, int64_t after = 0,
                                              Lane lane = Lane::kLog);
 
-// Deletes the roots that may go once `newest` is durable. Release 0.1.0 ends its search at the
-// first gap, and must find a root there that it refuses. So a store that it made keeps a marked
-// root 2, for a node that starts, and its own roots and the next, for one that was paused.
+// Deletes the roots that may go once `newest` is durable.
 Task<Status> CollectRoots(Store& store, ClusterId cluster, int64_t newest);
 
 Result<Root> UnsealRoot(ClusterId cluster, std::string_view name, const Bytes& object);

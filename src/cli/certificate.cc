@@ -17,7 +17,7 @@ constexpr Duration kTrialPatience = 10s;
 constexpr Duration kWaitBeforeGoodbye = 2s;
 
 // Shows a peer a certificate, waits, and says goodbye. A peer that accepts it then closes in good
-// order. One that refuses it sends an alert or, if it runs 0.3.0, closes before the goodbye.
+// order. One that refuses it sends an alert, or closes before the goodbye.
 class Trial final : private Stream::Handler {
  public:
   Trial(const Address& peer, const TlsContextPtr& tls) : peer_(peer), stream_(*this, peer, tls) {}

@@ -38,6 +38,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"restore", DefineRestore, "Make a new cluster in an empty store, from a backup"},
     {"verify", DefineVerify, "Check a store offline, and name what is damaged"},
     {"takeover", DefineTakeover, "Declare that the leader and all its deputies are gone for good"},
+    {"upgrade", DefineUpgrade, "Take over the store of a stopped cluster of 0.3.0 or earlier"},
     {"bench", DefineBench, "Load a cluster, time its answers and check them all"},
     {"floor", DefineFloor, "Stand in for a node and only reply, for bench --floor"},
     {"demo", DefineDemo, "Watch a small cluster do the main job, for a minute"},

@@ -12,7 +12,6 @@
 #include "cli/store_trials.h"
 #include "cli/store_wait.h"
 #include "custody/log_walk.h"
-#include "custody/old_peers_watch.h"
 #include "custody/reached.h"
 #include "net/host_clock.h"
 
@@ -190,19 +189,15 @@ Task<Status> NodeProcess::KeepTryingStore() {
       [this] { return EnvironmentStamp() != environment_stamp_; });
 }
 
-Task<OldPeers*> NodeProcess::OpenTransport(Identity identity, std::unique_ptr<Listener> listener) {
+void NodeProcess::OpenTransport(const Identity& identity, std::unique_ptr<Listener> listener) {
   const PeerSecurity security{
       .secret = identity.secret, .tls = options_.server.tls, .password = options_.server.password};
-  if (!identity.no_old_peers && !security.password.empty()) {
-    co_await LookForPeersMark(*store_, *security.old_peers);
-  }
   protocol_.Call([&] {
     transport_ = std::make_unique<TcpTransport>(std::move(listener), security,
                                                 std::map{std::pair{PeerService::kCache, &sharing_},
                                                          {PeerService::kProof, &proofs_},
                                                          {PeerService::kDeputy, &proofs_}});
   });
-  co_return security.old_peers.get();
 }
 
 Task<Status> NodeProcess::Start(NodePorts ports) {
@@ -217,7 +212,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   const Tuning tuning{
       .fan_out = options_.fan_out,
       .compress_from_nodes = ports.peer->endpoint().IsLoopback() ? kManyLocalNodes : 1};
-  OldPeers* old_peers = co_await OpenTransport(identity, std::move(ports.peer));
+  OpenTransport(identity, std::move(ports.peer));
   CacheOptions cache = options_.cache;
   cache.peers = {transport_.get(), &sharing_, ports.self.peer_address};
   CO_ASSIGN_OR_RETURN(cache_, Cache::Open(*store_, identity.id, cache));
@@ -270,8 +265,6 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
       *store_, [this] { return RunOn(protocol_, [this] { return node_->Start(); }); }));
   protocol_.Call([this] { node_->Inform(std::bind_front(NoteIn, std::ref(*owned_store_))); });
   if (note_) watches_.Spawn(KeepNote(/*checked=*/note_is_read));
-  watches_.Spawn(
-      WatchOldPeers(*owned_store_, *old_peers, [this] { return node_->view()->leading; }));
   watches_.Spawn(reach_.Watch(*owned_store_, *node_));
   WatchWrites(identity.id);
   co_await AwaitReplay(*node_);

@@ -55,8 +55,7 @@ class NodeProcess {
   // a service does not try again, if the store refuses settings that have never worked.
   Task<Error> JudgeRefusal(Error error, bool has_worked, HiddenStoreGuard& guard);
   Task<Result<Identity>> CheckStore(HiddenStoreGuard& guard);
-  // The transport keeps what this gives alive.
-  Task<OldPeers*> OpenTransport(Identity identity, std::unique_ptr<Listener> listener);
+  void OpenTransport(const Identity& identity, std::unique_ptr<Listener> listener);
   Task<Status> CheckNote();
   Task<> KeepNote(bool checked);
   void WatchWrites(ClusterId cluster);

@@ -26,6 +26,7 @@ Action DefineBackup(CLI::App& command);
 Action DefineRestore(CLI::App& command);
 Action DefineVerify(CLI::App& command);
 Action DefineTakeover(CLI::App& command);
+Action DefineUpgrade(CLI::App& command);
 Action DefineBench(CLI::App& command);
 Action DefineFloor(CLI::App& command);
 Action DefineDemo(CLI::App& command);

@@ -29,7 +29,9 @@ Task<Status> TakeOverAndReport(Store& store, TakeoverOptions options) {
   OwnedStore owned(store, kIdentityName, identity->id);
   CO_ASSIGN_OR_RETURN(const std::optional<Panel> gone,
                       co_await TakeOver(owned, identity->id, options.given));
-  if (gone) {
+  if (const auto through = options.given.stopped_through) {
+    fmt::print("The log reaches {}. Start the nodes of this release.\n", *through);
+  } else if (gone) {
     fmt::print("The cluster no longer waits for {}. Any node may now lead.\n",
                NamesOf(gone->seats));
   } else if (options.given.store_is_whole || options.given.store_has_moved) {
@@ -40,6 +42,13 @@ Task<Status> TakeOverAndReport(Store& store, TakeoverOptions options) {
   co_return kOk;
 }
 
+Action ActionOf(const std::shared_ptr<TakeoverOptions>& options) {
+  return [options]() -> Status {
+    ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));
+    return BlameSettings(*store, RunTask(TakeOverAndReport(*store, *options)));
+  };
+}
+
 }  // namespace
 
 Action DefineTakeover(CLI::App& command) {
@@ -47,15 +56,21 @@ Action DefineTakeover(CLI::App& command) {
   AddStoreOption(command, options->store.url)->required();
   command.add_flag("--store-is-whole", options->given.store_is_whole,
                    "Every drive of the store is there, so give up whatever it does not show");
-  command.add_flag("--panel-is-dead", options->given.panel_is_dead,
-                   "The last leader, which ran 0.3.0, and its deputies have all been stopped");
   command.add_flag(
       "--store-has-moved", options->given.store_has_moved,
       "This copy replaces the store that it was made from, which no node will use again");
-  return [options]() -> Status {
-    ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));
-    return BlameSettings(*store, RunTask(TakeOverAndReport(*store, *options)));
-  };
+  return ActionOf(options);
+}
+
+Action DefineUpgrade(CLI::App& command) {
+  auto options = std::make_shared<TakeoverOptions>();
+  AddStoreOption(command, options->store.url)->required();
+  command
+      .add_option("--through", options->given.stopped_through.emplace().value,
+                  "What NOW gave after the last write. Every old node must be stopped since")
+      ->type_name("TS")
+      ->required();
+  return ActionOf(options);
 }
 
 }  // namespace varve

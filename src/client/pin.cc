@@ -1,6 +1,5 @@
 #include "client/pin.h"
 
-#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
@@ -15,15 +14,10 @@ Task<Result<Timestamp>> Pin::Take(std::string when) {
 
 Task<Result<Timestamp>> Pin::Place(Client& client, std::string when) {
   const Instant asked = Now();
-  Request request{"PIN", std::move(when), fmt::to_string(lifetime_.count()), "TOKEN", NewToken()};
-  Result<Bytes> reply = co_await client.Call(request);
-  // Release 0.1.0 takes no token here.
-  if (reply.Is(ErrorCode::kInvalid) && absl::StrContains(reply.error().message, "number of arg")) {
-    request.resize(3);
-    reply = co_await client.Call(request);
-  }
-  CO_RETURN_IF_ERROR(reply);
-  ReplyReader reader(reply->view());
+  const Request request{"PIN", std::move(when), fmt::to_string(lifetime_.count()), "TOKEN",
+                        NewToken()};
+  CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call(request));
+  ReplyReader reader(reply.view());
   reader.ExpectArray(2);
   id_ = fmt::to_string(reader.Integer());
   const Timestamp ts{reader.Integer()};

@@ -7,6 +7,7 @@
 #include "migration/lost_history.h"
 #include "migration/migrate.h"
 #include "migration/old_record.h"
+#include "migration/unproved_end.h"
 
 namespace varve {
 namespace {
@@ -30,9 +31,13 @@ Task<Result<bool>> ApplyOldLog(NodeContext& node) {
   Tailer& tailer = node.replica.tailer();
   spdlog::info("reading the log of an earlier release, from {}", RecordName(tailer.next()));
   Salvage salvage(node);
+  const auto check_end = [&](const format2::OldLog&) -> Status {
+    if (NeedsLatches(*storage.store)) return UnprovedEnd();
+    return kOk;
+  };
   CO_ASSIGN_OR_RETURN(auto records, co_await format2::Migrate(
                                         *storage.store, storage.cluster, node.roots, tailer.next(),
-                                        [&] { return MakeRoom(node, salvage); }));
+                                        [&] { return MakeRoom(node, salvage); }, check_end));
   if (!records) co_return false;
   const CheckpointPtr checkpoint = node.replica.view().checkpoint;
   const Status marked = co_await format2::MarkLostHistory(*checkpoint, *records);

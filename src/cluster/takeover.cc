@@ -7,7 +7,9 @@
 #include "log/batch.h"
 #include "log/campaign.h"
 #include "log/deputation.h"
-#include "migration/old_log.h"
+#include "migration/migrate.h"
+#include "migration/unproved_end.h"
+#include "store/drives.h"
 #include "store/filler.h"
 
 namespace varve {
@@ -27,6 +29,18 @@ Error StillWritten() {
           "a node is still writing the log, so nothing was taken over. See `varve status`"};
 }
 
+// How far some records go. It fails at a batch that raises the format beyond this program's.
+struct Reach {
+  Status Add(const Record& record) {
+    ASSIGN_OR_RETURN(const std::optional<Batch> batch, assembler.Add(record));
+    if (batch) ts = batch->closed.ts;
+    return kOk;
+  }
+
+  Timestamp ts;
+  BatchAssembler assembler;
+};
+
 class Takeover {
  public:
   Takeover(Store& store, ClusterId cluster, Assurances given)
@@ -34,20 +48,20 @@ class Takeover {
 
   Task<Result<std::optional<Panel>>> Run() {
     CO_ASSIGN_OR_RETURN(const bool has_log, co_await Restart());
-    if (!has_log && (given_.store_is_whole || given_.store_has_moved)) {
+    if (!has_log && IsOrdered()) {
       co_return Error{ErrorCode::kInvalid,
-                      "the log is still that of 0.2.0 or earlier, so nothing was taken over. Start "
-                      "a node, which upgrades it once every drive of the store is there"};
+                      "the log is still that of 0.2.0 or earlier, so nothing was taken over. Run "
+                      "`varve upgrade`"};
     }
     if (!has_log) co_return std::nullopt;
     CO_RETURN_IF_ERROR(co_await ReadToEnd());
     end_ = tailer_.next();
     const std::optional<Panel> gone = tailer_.last_panel();
-    if (!gone && !given_.store_is_whole && !given_.store_has_moved) co_return gone;
-    if (gone && !gone->lapses_after && !given_.panel_is_dead) {
+    if (!gone && !IsOrdered()) co_return gone;
+    if (gone && !gone->lapses_after && !given_.stopped_through) {
       co_return MakeError(ErrorCode::kInvalid,
                           "the last leader ran 0.3.0, and would go on acknowledging writes after a "
-                          "takeover. Stop {} or power their machines off, and add --panel-is-dead",
+                          "takeover. Stop {} or power their machines off, and run `varve upgrade`",
                           NamesOf(gone->seats));
     }
     co_await Sleep(kWatchTime);
@@ -70,23 +84,76 @@ class Takeover {
   }
 
  private:
+  // Whether an epoch is to be begun even if the log names no panel.
+  bool IsOrdered() const {
+    return given_.store_is_whole || given_.store_has_moved || given_.stopped_through;
+  }
+
   // Goes to the newest root's cut. False if the log is still that of a release without deputies.
   Task<Result<bool>> Restart() {
     CO_ASSIGN_OR_RETURN(Root root, co_await roots_.Newest());
     const Storage storage{.store = &store_, .cluster = cluster_};
     CO_ASSIGN_OR_RETURN(const Manifest manifest, co_await LoadManifest(storage, root.checkpoint));
     LogPosition first{manifest.cut.leadership.epoch, root.cut_slot + 1};
+    reach_ = {.ts = manifest.cut.time.ts};
     CO_ASSIGN_OR_RETURN(const bool is_old, co_await format2::IsOld(store_, cluster_, first.epoch));
     if (is_old) {
       format2::OldLog log(store_, cluster_, first, root.confirmed);
-      CO_ASSIGN_OR_RETURN(const format2::OldLog::End end, co_await log.ReadToEnd());
-      if (end != format2::OldLog::End::kClosed) co_return false;
-      first = format2::Stopper(log.next()).position;
+      const Result<format2::OldLog::End> end = co_await log.ReadToEnd();
+      if (end.Is(ErrorCode::kExists)) co_return StillWritten();
+      CO_RETURN_IF_ERROR(end);
+      if (*end != format2::OldLog::End::kClosed && !given_.stopped_through) co_return false;
+      const LogPosition old_end = log.next();
+      CO_ASSIGN_OR_RETURN(const std::vector<Record> records, std::move(log).Upgraded());
+      for (const Record& record : records) CO_RETURN_IF_ERROR(reach_.Add(record));
+      if (*end != format2::OldLog::End::kClosed) CO_RETURN_IF_ERROR(co_await Close(first, old_end));
+      first = format2::Stopper(old_end).position;
     }
     root.cut_slot = first.slot - 1;
-    assembler_ = {};
     tailer_.Restart(root, first.epoch);
     co_return true;
+  }
+
+  // For a log of format 1 or 2, which has been read from `first` to `end`.
+  Task<Status> Close(LogPosition first, LogPosition end) {
+    CO_RETURN_IF_ERROR(CheckReaches(reach_));
+    co_await Sleep(kWatchTime);
+    const auto is_same = [end](const format2::OldLog& log) -> Status {
+      if (log.next() != end) return StillWritten();
+      return kOk;
+    };
+    CO_ASSIGN_OR_RETURN(const auto closed, co_await format2::Migrate(
+                                               store_, cluster_, roots_, first,
+                                               [this] { return MakeRoom(); }, is_same));
+    if (!closed) co_return StillWritten();
+    co_return kOk;
+  }
+
+  Status CheckReaches(const Reach& reach) const {
+    if (reach.ts >= given_.stopped_through) return kOk;
+    return MakeError(ErrorCode::kInvalid,
+                     "the log that the store shows ends at {}, before {}, so it was not upgraded. "
+                     "Bring back every drive of the store, and try again",
+                     reach.ts, *given_.stopped_through);
+  }
+
+  // Whether the log may be sealed where the tailer stands, as far as latches will not decide that.
+  Task<Status> CheckEnd() {
+    if (given_.stopped_through) {
+      Reach reach = reach_;
+      for (const auto& [record, read_at] : tailer_.unconfirmed()) {
+        CO_RETURN_IF_ERROR(reach.Add(record));
+      }
+      co_return CheckReaches(reach);
+    }
+    if (!tailer_.lacks_latches() || given_.store_is_whole) co_return kOk;
+    if (!given_.store_has_moved) co_return UnprovedEnd();
+    if (campaign_) co_return kOk;
+    // The original needed no latches, so only the drives can vouch for the copy's end.
+    DriveWatch drives(store_);
+    CO_RETURN_IF_ERROR(co_await drives.AwaitFreshReport());
+    CO_RETURN_IF_ERROR(co_await ReadToEnd());
+    co_return co_await drives.Check();
   }
 
   Task<Status> ReadToEnd() {
@@ -98,12 +165,6 @@ class Takeover {
     co_return StillWritten();
   }
 
-  // A batch may raise the cluster's format beyond this program's.
-  Status CheckFormatOf(const Record& record) {
-    RETURN_IF_ERROR(assembler_.Add(record));
-    return kOk;
-  }
-
   Task<Status> Step() {
     if (!won_) co_return co_await Stand();
     CO_RETURN_IF_ERROR(co_await LeaveVacant(store_, cluster_, tailer_));
@@ -113,13 +174,14 @@ class Takeover {
 
   Task<Status> Stand() {
     CO_RETURN_IF_ERROR(co_await ReadToEnd());
+    CO_RETURN_IF_ERROR(co_await CheckEnd());
     // Records that land after the claim are those of a leader that it has already deposed.
     if (!campaign_) {
       if (tailer_.next() != end_) co_return StillWritten();
       ++campaigns_;
       outwaited_.reset();
       campaign_.emplace(store_, cluster_, roots_, tailer_, "", "",
-                        [this](const Panel&) { return Outwait(); });
+                        [this](const Panel& panel) { return Outwait(panel); });
       if (given_.store_is_whole) campaign_->TrustAbsence();
     }
     CO_ASSIGN_OR_RETURN(const Campaign::Outcome outcome, co_await campaign_->Run());
@@ -129,7 +191,9 @@ class Takeover {
   }
 
   // The campaign has closed the gate of the log as it now ends.
-  Task<bool> Outwait() {
+  Task<bool> Outwait(Panel panel) {
+    // No wait would end a panel of 0.3.0, which the operator has stopped.
+    if (!panel.lapses_after && given_.stopped_through) co_return true;
     if (std::exchange(outwaited_, tailer_.next()) == tailer_.next()) co_return true;
     spdlog::info("waiting {:.0f} s, after which the old leader answers no read even if it is alive",
                  kTimeToOutwait / 1.0s);
@@ -146,9 +210,9 @@ class Takeover {
   const ClusterId cluster_;
   const Assurances given_;
   Roots roots_{store_, cluster_};
-  BatchAssembler assembler_;
+  Reach reach_;  // Of the records that the tailer has delivered.
   Tailer tailer_{store_, cluster_, roots_, 0,
-                 [this](const Record& record, Instant) { return CheckFormatOf(record); }};
+                 [this](const Record& record, Instant) { return reach_.Add(record); }};
   Filler filler_{store_};
   LogPosition end_;  // Where the log was found to stand still.
   std::optional<Campaign> campaign_;

@@ -13,10 +13,11 @@ struct Assurances {
   // The store shows all that it has. The epoch is then begun even with no panel, and the latches
   // are asked for no proof.
   bool store_is_whole = false;
-  // No member of the panel runs. Only a panel that never lapses needs this.
-  bool panel_is_dead = false;
   // The store was copied, and the original is given up. The epoch is then begun even with no panel.
   bool store_has_moved = false;
+  // Every node is stopped, and none acknowledged a write after this timestamp. The epoch is then
+  // begun even with no panel, and after any release, but only if the log reaches that far.
+  std::optional<Timestamp> stopped_through;
 };
 
 // Closes the gate, outwaits the panel in the place of a dismissal (D5), and begins an epoch that

@@ -57,13 +57,6 @@ Task<Status> Campaign::Claim() {
   // A campaign that has deposed nobody yet is given up at any sign of life, or any failure.
   stage_ = Stage::kLost;
   const LogPosition end = tailer_.next();
-  // Before the claim, since rivals would not wait so long after it. Even a handover or an empty log
-  // may be followed by a whole epoch that is hidden.
-  const bool has_rounds =
-      tailer_.last_latches() || (end.epoch.number == 0 && !roots_.known().rounds.empty());
-  if (NeedsLatches(store_) && !has_rounds && !trusts_absence_) {
-    CO_RETURN_IF_ERROR(co_await drives_.AwaitFreshReport());
-  }
   // With latches, the tailer has just found no claim and the gate open, and a rival costs no
   // safety.
   const auto claim_exists = tailer_.next_is_unmarked() && tailer_.tail_is_proved()
@@ -247,13 +240,6 @@ Task<Result<std::vector<Round>>> Campaign::LoadRounds(Epoch epoch, bool has_latc
 
 Task<Result<bool>> Campaign::ProveEnd(LogPosition end, std::optional<Latches> latches) {
   if (!NeedsLatches(store_)) co_return true;
-  // Release 0.3.0 made no latches, so nothing but a miss shows where its epoch ends.
-  if (!latches && !runoff_ && !trusts_absence_) {
-    CO_RETURN_IF_ERROR(co_await drives_.Check());
-    CO_ASSIGN_OR_RETURN(const bool ends, co_await EndsAt(end));
-    if (!ends) co_return false;
-    CO_RETURN_IF_ERROR(co_await drives_.Check());
-  }
   TaskScope scope;
   std::optional<Future<Status>> entered;
   if (runoff_) entered = Start(scope, runoff_->Enter());

@@ -10,7 +10,6 @@
 #include "log/runoff.h"
 #include "log/store_pace.h"
 #include "log/tailer.h"
-#include "store/drives.h"
 
 namespace varve {
 
@@ -36,7 +35,8 @@ class Campaign {
            std::string peer_address, Dismiss dismiss = {});
 
   // Call when the tailer has just found the end of the log. After a failure, or if the task is
-  // cancelled, another call goes on from where this one stopped.
+  // cancelled, another call goes on from where this one stopped. If the tailer lacks latches, the
+  // caller answers for that being the end.
   Task<Result<Outcome>> Run();
 
   // Takes an operator's word that the store shows all that it has, in place of the latches' proof.
@@ -88,7 +88,6 @@ class Campaign {
   // Where the store last showed more of the log than the tailer had found.
   std::optional<LogPosition> disputed_;
   bool trusts_absence_ = false;
-  DriveWatch drives_{store_};
   std::optional<Epoch> closed_;   // The epoch whose gate was last raised.
   std::optional<Runoff> runoff_;  // For that epoch, if it has rounds.
   std::vector<Latch> made_;       // For the new epoch.

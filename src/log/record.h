@@ -78,7 +78,7 @@ struct Record {
   // Set in all of an epoch's records, or in none.
   std::optional<Latches> latches;
   // In a start that names no leader: the panel before it, which its writer has dismissed or
-  // outwaited. The `takeover` of 0.3.0 did neither.
+  // outwaited. Without this, a node of 0.4.0 outwaits it again.
   std::optional<PanelId> ended_panel;
 
   const EpochStart* start() const { return std::get_if<EpochStart>(&body); }

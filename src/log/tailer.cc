@@ -4,8 +4,6 @@
 #include <ranges>
 #include <vector>
 
-#include <spdlog/spdlog.h>
-
 #include "base/async.h"
 #include "base/hooks.h"
 #include "log/listing.h"
@@ -441,6 +439,11 @@ std::optional<Latches> Tailer::last_latches() const {
   return NeedsLatches(store_) ? named_latches() : std::nullopt;
 }
 
+bool Tailer::lacks_latches() const {
+  const bool has_first_rounds = next_.epoch.number == 0 && first_turnstile_;
+  return NeedsLatches(store_) && !named_latches() && !has_first_rounds;
+}
+
 Slot Tailer::last_batch() const {
   Slot slot = next_.slot - 1;
   for (const auto& [record, read_at] : unconfirmed_ | std::views::reverse) {
@@ -463,16 +466,7 @@ void Tailer::Append(Record record) {
   const bool trusted = PLANTED_BUG("unconfirmed_record_applied") && record.start() == nullptr;
   const Instant now = Now();
   tail_.OnRecord(record, now);
-  tail_.lease.WatchPanel(last_panel(), record, now);
-  // The panel's reads lack its leader's last records, so nobody may show those until it has lapsed.
-  if (!tail_.lease.left_to_panel()) {
-    confirmed_ = std::max(confirmed_, trusted ? record.position.slot : record.confirmed);
-  } else if (record.start() != nullptr) {
-    spdlog::info(
-        "0.3.0 left epoch {} vacant. If it still is, the next leader waits {:.0f} s for "
-        "the last one's deputies",
-        record.position.epoch.number, kTimeToOutwait / 1.0s);
-  }
+  confirmed_ = std::max(confirmed_, trusted ? record.position.slot : record.confirmed);
   tail_.lease.OnConfirmed(std::min(confirmed_, record.position.slot));
   unconfirmed_.push_back({std::move(record), now});
   EnterStartedEpochs();

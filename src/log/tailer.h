@@ -89,6 +89,8 @@ class Tailer {
   }
   // The same. Unset too if the store has since been copied to one that needs none.
   std::optional<Latches> last_latches() const;
+  // Whether the store needs latches and the last epoch has none, so that nothing shows its end.
+  bool lacks_latches() const;
   // Of the epoch of the last record that has been delivered.
   GateId gate() const { return GateOf(epoch_, delivered_latches_); }
   const Tail& tail() const { return tail_; }

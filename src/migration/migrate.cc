@@ -5,8 +5,6 @@
 #include "base/async.h"
 #include "log/lease.h"
 #include "migration/close.h"
-#include "migration/old_log.h"
-#include "store/drives.h"
 
 namespace varve::format2 {
 namespace {
@@ -18,8 +16,12 @@ using Outcome = std::optional<std::vector<varve::Record>>;
 // Keeps what it has read, and how long it has waited, from one try to the next.
 class Migration {
  public:
-  Migration(Store& store, ClusterId cluster, Roots& roots, LogPosition first)
-      : store_(store), cluster_(cluster), roots_(roots), first_(first) {}
+  Migration(Store& store, ClusterId cluster, Roots& roots, LogPosition first, CheckEnd check_end)
+      : store_(store),
+        cluster_(cluster),
+        roots_(roots),
+        first_(first),
+        check_end_(std::move(check_end)) {}
 
   // Fails with kExists if the log has moved.
   Task<Result<Outcome>> Try() {
@@ -28,25 +30,15 @@ class Migration {
       log_.emplace(store_, cluster_, first_, root.confirmed);
     }
     for (bool closed = false;;) {
-      const Status was_whole = co_await drives_.Check();
       const Result<OldLog::End> end = co_await log_->ReadToEnd();
       CO_ASSIGN_OR_RETURN(const Root newest, co_await roots_.Newest());
       if (newest.cut_slot >= first_.slot) co_return std::nullopt;
       CO_RETURN_IF_ERROR(end);
       if (*end == OldLog::End::kClosed) break;
-      // Nothing but a miss shows where an open log ends.
-      if (*end == OldLog::End::kOpen) {
-        CO_RETURN_IF_ERROR(was_whole);
-        CO_RETURN_IF_ERROR(co_await drives_.Check());
-      }
+      CO_RETURN_IF_ERROR(check_end_(*log_));
       CO_RETURN_IF_ERROR(NoteEnd());
       if (*end == OldLog::End::kFenced && closed) break;
       // Whoever wrote the fence has waited.
-      if (*end == OldLog::End::kOpen && watched_ != end_) {
-        CO_RETURN_IF_ERROR(co_await drives_.AwaitFreshReport());
-        watched_ = end_;
-        continue;
-      }
       if (*end == OldLog::End::kOpen && Now() < lease_over_at_) {
         co_await SleepUntil(lease_over_at_);
         continue;
@@ -76,10 +68,9 @@ class Migration {
   const ClusterId cluster_;
   Roots& roots_;
   const LogPosition first_;
+  const CheckEnd check_end_;
   std::optional<OldLog> log_;
   std::optional<LogPosition> end_;
-  DriveWatch drives_{store_};
-  std::optional<LogPosition> watched_;  // The end that a fresh report has followed.
   Instant lease_over_at_;
 };
 
@@ -96,12 +87,13 @@ void Report(const Error& error) {
 }  // namespace
 
 Task<Result<Outcome>> Migrate(Store& store, ClusterId cluster, Roots& roots, LogPosition first,
-                              std::function<Task<>()> make_room) {
-  Migration migration(store, cluster, roots, first);
+                              std::function<Task<>()> make_room, CheckEnd check_end) {
+  Migration migration(store, cluster, roots, first, std::move(check_end));
   Instant report_at = kLongAgo;
   for (Backoff backoff(10ms, 500ms);; co_await backoff.Wait()) {
     Result<Outcome> outcome = co_await migration.Try();
-    if (outcome.ok() || outcome.Is(ErrorCode::kCorrupt)) co_return outcome;
+    if (outcome.ok() || outcome.Is(ErrorCode::kCorrupt) || outcome.Is(ErrorCode::kInvalid))
+      co_return outcome;
     if (outcome.Is(ErrorCode::kFull)) co_await make_room();
     if (Now() < report_at) continue;
     report_at = Now() + kReportInterval;

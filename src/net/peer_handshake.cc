@@ -6,6 +6,7 @@ namespace varve {
 namespace {
 
 constexpr size_t kFieldBytes = kIntroductionBytes - kSignatureBytes;
+constexpr uint8_t kVersionOf030 = 6;
 
 std::string Statement(bool by_dialler, std::string_view fields, std::string_view channel_binding) {
   return fmt::format("{}{}{}", by_dialler ? "dial" : "accept", fields, channel_binding);
@@ -22,12 +23,18 @@ std::string PeerHandshake::Write(Introduction own) const {
 
 Result<Introduction> PeerHandshake::Read(std::string_view bytes) const {
   const std::string_view fields = bytes.substr(0, kFieldBytes);
+  const auto field = [fields](size_t index) { return static_cast<uint8_t>(fields[index]); };
+  // That release signs without the password, which must not be mistaken for a wrong one.
+  if (field(2) == kVersionOf030) {
+    return Error{ErrorCode::kInvalid,
+                 "it runs release 0.3.0. Upgrade every node to 0.4.0 first, or stop them all "
+                 "before you start this release"};
+  }
   if (!IsSignature(bytes.substr(fields.size()), secret,
                    Statement(role != PeerRole::kDialler, fields, channel_binding))) {
     return Error{ErrorCode::kInvalid,
                  "it does not know this cluster's secret, or has another password"};
   }
-  const auto field = [fields](size_t index) { return static_cast<uint8_t>(fields[index]); };
   if (field(0) >= kPeerServices) {
     return Error{ErrorCode::kInvalid, "it asks for a service that this release does not have"};
   }

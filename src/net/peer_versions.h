@@ -11,9 +11,6 @@ struct PeerVersions {
   uint8_t newest = 0;
 };
 
-// The first whose nodes can prove the password to each other.
-inline constexpr uint8_t kVersionWithPassword = 7;
-
 // This build's. They must include the newest of the release before, or no upgrade could roll.
 PeerVersions OwnPeerVersions();
 

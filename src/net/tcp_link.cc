@@ -26,7 +26,6 @@ TcpLink::TcpLink(const Address& address, PeerService service, const PeerSecurity
       verdict_(std::move(verdict)),
       peer_(address.ToString()),
       stream_(std::make_unique<Stream>(static_cast<Handler&>(*this), address, security.tls)) {
-  if (security.old_peers->welcome == OldPeers::Welcome::kFull) second_try_ = address;
   LimitHandshake();
 }
 
@@ -76,23 +75,13 @@ void TcpLink::ReportStep() const {
 }
 
 PeerHandshake TcpLink::handshake() const {
-  const bool bare = without_password_ || security_.password.empty();
+  const bool bare = security_.password.empty();
   return {role_, bare ? security_.secret : Sign(security_.secret, "peer" + security_.password),
           stream_->ChannelBinding()};
 }
 
-Result<Introduction> TcpLink::ReadIntroduction(std::string_view bytes) {
-  Result<Introduction> other = handshake().Read(bytes);
-  if (other.ok() || role_ == PeerRole::kDialler || refuses_old_peers()) return other;
-  without_password_ = true;
-  return handshake().Read(bytes);
-}
-
 void TcpLink::OnOpen() {
-  if (role_ == PeerRole::kDialler) {
-    without_password_ = second_try_.has_value();
-    Introduce();
-  }
+  if (role_ == PeerRole::kDialler) Introduce();
   ReportStep();
 }
 
@@ -112,7 +101,7 @@ bool TcpLink::Fill(std::string_view& bytes, size_t size) {
 
 void TcpLink::ReceiveHandshake(std::string_view& bytes) {
   if (!Fill(bytes, kIntroductionBytes)) return;
-  const Result<Introduction> other = ReadIntroduction(std::exchange(incoming_, {}));
+  const Result<Introduction> other = handshake().Read(std::exchange(incoming_, {}));
   if (!other.ok()) return Close(other.error());
   if (role_ == PeerRole::kAcceptor) {
     service_ = other->service;
@@ -133,10 +122,6 @@ void TcpLink::ReceiveHandshake(std::string_view& bytes) {
 }
 
 void TcpLink::ReceiveMessage(std::string_view& bytes) {
-  if (without_password_) {
-    if (refuses_old_peers()) return Close({ErrorCode::kInvalid, "it has not proved the password"});
-    if (version_ < kVersionWithPassword) security_.old_peers->heard_at = Now();
-  }
   if (!incoming_size_) {
     if (!Fill(bytes, kSizeBytes)) return;
     const size_t size =
@@ -154,14 +139,6 @@ void TcpLink::ReceiveMessage(std::string_view& bytes) {
 
 void TcpLink::OnDamage() {
   if (!verdict_) damaged_links.Add();
-}
-
-void TcpLink::OnClose(const Error& reason) {
-  const std::optional<Address> address = std::exchange(second_try_, std::nullopt);
-  if (!address || !verdict_ || !without_password_) return Close(reason);
-  without_password_ = false;
-  incoming_.clear();
-  stream_ = std::make_unique<Stream>(static_cast<Handler&>(*this), *address, security_.tls);
 }
 
 void TcpLink::Close(const Error& reason) {

@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "base/old_peers.h"
 #include "base/transport.h"
 #include "net/congestion_control.h"
 #include "net/peer_handshake.h"
@@ -23,7 +22,6 @@ struct PeerSecurity {
   PeerVersions versions = OwnPeerVersions();
   // If set, each end must know it too, since whoever can read the store knows the secret.
   std::string password;
-  std::shared_ptr<OldPeers> old_peers = std::make_shared<OldPeers>();
 };
 
 // A link over one TLS stream, which ends at the first byte that the other end did not send in just
@@ -44,7 +42,6 @@ class TcpLink final : public Link, private Stream::Handler {
   void Flush() override;
   size_t queued_bytes() const override;
   bool backed_up() const override { return stream_ && stream_->backed_up(); }
-  bool peer_is_old() const override { return version_ < kVersionWithPassword; }
 
   // For an accepted link, inside its verdict: takes it off its loop. Once that call has returned,
   // Join puts it on the current one.
@@ -67,16 +64,12 @@ class TcpLink final : public Link, private Stream::Handler {
   void OnOpen() override;
   void OnData(std::string_view bytes) override;
   void OnDamage() override;
-  void OnClose(const Error& reason) override;
+  void OnClose(const Error& reason) override { Close(reason); }
 
   void Close(const Error& reason);
   void LimitHandshake();
   void ReportStep() const;
   PeerHandshake handshake() const;
-  Result<Introduction> ReadIntroduction(std::string_view bytes);
-  bool refuses_old_peers() const {
-    return security_.old_peers->welcome == OldPeers::Welcome::kNone;
-  }
   void Introduce() { stream_->Write(handshake().Write({service_, security_.versions})); }
   // Moves the front of `bytes` to `incoming_`, and says whether that now has `size` bytes.
   bool Fill(std::string_view& bytes, size_t size);
@@ -88,9 +81,6 @@ class TcpLink final : public Link, private Stream::Handler {
   PeerService service_ = {};
   uint8_t version_ = 0;
   const PeerSecurity security_;
-  bool without_password_ = false;
-  // Where to dial again with the password, if the secret alone is refused.
-  std::optional<Address> second_try_;
   Verdict verdict_;  // Empty once it is given.
   std::shared_ptr<Done> unproven_ =
       std::make_shared<Done>();  // Its timer runs only while this lives.

@@ -9,7 +9,7 @@
 
 namespace varve {
 
-// For what only a miss can show: that there is no rival, or where an earlier release's log ends.
+// For what only a miss can show: that there is no rival, or where a log with no latches ends.
 // Take the miss between two checks, and it or an earlier one just before AwaitFreshReport.
 class DriveWatch {
  public:

@@ -41,27 +41,14 @@ TEST_F(CollectedRoots, LeaveOnlyMilestonesAndWhatFollowsTheLast) {
             (std::vector<int64_t>{1, 257, 513, 514, 515}));
 }
 
-TEST_F(CollectedRoots, LeaveAMarkWhereTheFirstReleaseEndsItsSearch) {
+TEST_F(CollectedRoots, GoFromAStoreOfTheFirstReleaseToo) {
   SetIdentity(1);
   for (const int64_t number : {258, 515}) {
     PublishUpTo(number);
-    EXPECT_GT(EnvelopeVersion(*box_.objects().Read(RootName(2))), 1);
-    EXPECT_FALSE(box_.objects().Read(RootName(3)));
+    EXPECT_FALSE(box_.objects().Read(RootName(2)));
     Roots searcher(box_.store(), kCluster);
     EXPECT_EQ(box_.Run(searcher.Newest())->number, number);
   }
-}
-
-TEST_F(CollectedRoots, LeadAPausedNodeOfTheFirstReleaseToOneThatItRefuses) {
-  SetIdentity(1);
-  for (const int64_t number : {1, 2, 3, 4}) {
-    const format2::Root root{.number = number, .checkpoint = {{number}}};
-    box_.objects().Write(RootName(number), Seal(kCluster, RootName(number), root, 1));
-  }
-  newest_ = *box_.Run(leader_.Advance());
-  PublishUpTo(258);
-  PublishUpTo(513);
-  EXPECT_EQ(*box_.Run(ListRoots(box_.store())), (std::vector<int64_t>{1, 2, 3, 4, 5, 257, 513}));
 }
 
 TEST_F(CollectedRoots, OfAnotherClusterAreNeitherReadNorDeleted) {

@@ -366,14 +366,6 @@ TEST_F(ClientTest, PinIsSentAgainUnderItsToken) {
   EXPECT_EQ(node.pin_tokens(), 1);
 }
 
-TEST_F(ClientTest, PinGoesWithoutATokenToAnOldNode) {
-  const ScriptedNode node(
-      {"-ERR wrong number of arguments for 'pin' command\r\n", "*2\r\n:7\r\n:99\r\n"});
-  Client client({node.address()}, {});
-  ASSERT_TRUE(Await(Pin(client).Take("LATEST")).ok());
-  EXPECT_THAT(node.requests(), ElementsAre("PIN LATEST 60 TOKEN t", "PIN LATEST 60"));
-}
-
 TEST_F(ClientTest, PinIsRenewedOnAnotherConnectionAndTakenAgainIfItLapsed) {
   const ScriptedNode node({}, {{"PIN LATEST 1 TOKEN t", "*2\r\n:7\r\n:99\r\n"},
                                {"REPIN 7 1", "-NOPIN 7\r\n"},

@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 
+from harness import varve
 from make_release_data import fingerprint
 from rig.nodes import ROOT
 
@@ -16,10 +17,17 @@ class Release:
 
     def __init__(self, version, directory):
         self.directory = shutil.copytree(DATA / version, directory / version)
+        self.version = version
         self.expected = json.loads((self.directory / "expected.json").read_text())
 
     def __truediv__(self, name):
         return self.directory / name
+
+    def moved(self, name):
+        """That store, ready to serve. From 0.4.0 on, a cluster's log says where its store was."""
+        if self.version >= "0.4.0":
+            varve("takeover", "--store", self / name, "--store-has-moved")
+        return self / name
 
     def histories(self):
         """For each key, [version, fingerprint] from the newest to the oldest."""

@@ -68,7 +68,6 @@ TEST(Migration, LeavesALogThatATakeoverCanRead) {
   EXPECT_EQ(Outcome(cluster.Await(TakeOver(cluster.client(), cluster.cluster_id()))), "OK");
 }
 
-// Expected to fail: nothing that an old release wrote vouches for the end of its log.
 TEST(Migration, KeepsALastRecordThatTheStoreMissesMeanwhile) {
   OldCluster cluster;
   cluster.store().conditions().may_misplace = true;
@@ -76,12 +75,29 @@ TEST(Migration, KeepsALastRecordThatTheStoreMissesMeanwhile) {
   const std::string last = RecordName(cluster.Append("e"));
   const Bytes hidden = *cluster.store().Read(last);
   cluster.store().Remove(last);
-  TestNode& node = cluster.StartNode();
-  cluster.RunFor(20s);
-  if (!cluster.store().Read(last)) cluster.store().Write(last, hidden);
-  cluster.RunFor(20s);
-  const std::string value = node.Get("e");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "e"), "absent");
+  const auto upgrade = [&] {
+    return Outcome(cluster.Await(
+        TakeOver(cluster.client(), cluster.cluster_id(), {.stopped_through = cluster.closed()})));
+  };
+  EXPECT_THAT(LogOfRefusal(cluster), HasSubstr("varve upgrade"));
+  const std::vector<std::string> before = cluster.store().Names();
+  EXPECT_EQ(upgrade(), "ERR");
+  EXPECT_EQ(cluster.store().Names(), before);
+
+  cluster.store().Write(last, hidden);
+  EXPECT_EQ(upgrade(), "OK");
+  EXPECT_EQ(cluster.AddNode().Get("e"), "e");
+}
+
+TEST(Migration, AnOfflineUpgradeLeavesALogThatGrowsAlone) {
+  OldCluster cluster;
+  WriteStory(cluster);
+  Executor::Current().PostAt(Now() + 1s, [&] { cluster.Append("e"); });
+  EXPECT_EQ(Outcome(cluster.Await(TakeOver(cluster.client(), cluster.cluster_id(),
+                                           {.stopped_through = cluster.closed()}))),
+            "ERR");
+  EXPECT_FALSE(cluster.store().Read(RecordName(cluster.end())));
+  EXPECT_EQ(cluster.AddNode().Get("e"), "e");
 }
 
 TEST(Migration, KeepsUnconfirmedRecordsAndLeavesOutThoseBeyondAGap) {

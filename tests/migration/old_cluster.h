@@ -19,6 +19,8 @@ class OldCluster : public TestCluster {
 
   // The slot after the old log's last.
   LogPosition end() const { return end_; }
+  // The timestamp of its last batch.
+  Timestamp closed() const { return closed_; }
 
   // Records for that slot. A batch puts `key`, with itself as the value, and leaves the `in_flight`
   // records before it unconfirmed.

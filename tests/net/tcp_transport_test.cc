@@ -86,48 +86,6 @@ TEST_F(TransportTest, TheStoresSecretAloneGetsNoLinkToANodeWithAPassword) {
   EXPECT_EQ(accepted_.link, nullptr);
 }
 
-TEST_F(TransportTest, ALinkTellsAnOldPeerFromANewOne) {
-  Serve(security_);
-  for (const PeerVersions versions : {PeerVersions{6, 6}, OwnPeerVersions()}) {
-    accepted_.messages.clear();
-    Dial({.secret = security_.secret, .patience = 10min, .versions = versions});
-    dialled_.link->Send(Bytes::Copy("hello"));
-    ASSERT_TRUE(RunUntil([&] { return accepted_.messages.size() == 1; }));
-    EXPECT_EQ(accepted_.link->peer_is_old(), versions.newest == 6);
-  }
-}
-
-TEST_F(TransportTest, AnOldPeersLinkEndsWithItsWelcome) {
-  const PeerSecurity own{.secret = security_.secret, .patience = 10min, .password = "sesame"};
-  own.old_peers->welcome = OldPeers::Welcome::kEnding;
-  Serve(own);
-  Dial({.secret = security_.secret, .patience = 10min, .versions = {6, 6}});
-  dialled_.link->Send(Bytes::Copy("in time"));
-  ASSERT_TRUE(RunUntil([&] { return accepted_.messages.size() == 1; }));
-  EXPECT_NE(own.old_peers->heard_at.load(), kLongAgo);
-
-  own.old_peers->welcome = OldPeers::Welcome::kNone;
-  dialled_.link->Send(Bytes::Copy("too late"));
-  ASSERT_TRUE(RunUntil([&] { return dialled_.closes == 1; }));
-  EXPECT_EQ(accepted_.messages.size(), 1);
-}
-
-TEST_F(TransportTest, ADiallerThatWelcomesOldPeersProvesThePasswordIfItMust) {
-  Serve({.secret = security_.secret, .patience = 10min, .password = "sesame"});
-  PeerSecurity own{.secret = security_.secret, .patience = 10min, .password = "wrong"};
-  own.old_peers->welcome = OldPeers::Welcome::kFull;
-  Dial(own);
-  ASSERT_TRUE(RunUntil([&] { return dialled_.closes == 1; }));
-  EXPECT_EQ(accepted_.link, nullptr);
-
-  dialled_.link.reset();
-  own.password = "sesame";
-  Dial(own);
-  dialled_.link->Send(Bytes::Copy("record"));
-  ASSERT_TRUE(RunUntil([&] { return dialled_.closes == 2 || !accepted_.messages.empty(); }));
-  EXPECT_EQ(accepted_.messages.size(), 1);
-}
-
 TEST_F(TransportTest, WithNoHandlerLinksAreClosed) {
   Serve(security_);
   acceptor_->OnAccept(PeerService::kRelay, nullptr);
@@ -383,6 +341,15 @@ TEST(PeerHandshake, AnIntroductionHoldsOnlyUnchangedAndForItsOwnSessionAndRole) 
 
 TEST(PeerHandshake, AnUnknownServiceIsRefused) {
   EXPECT_FALSE(kAcceptor.Read(kDialler.Write({PeerService{kPeerServices}, {6, 7}})).ok());
+}
+
+TEST(PeerHandshake, GivesANodeOf030ItsUpgradeStepWhateverItSignsWith) {
+  PeerHandshake without_password = kDialler;
+  without_password.secret += "other";
+  for (const PeerHandshake& old : {kDialler, without_password}) {
+    EXPECT_THAT(kAcceptor.Read(old.Write({PeerService::kLeader, {6, 6}})).error().message,
+                testing::HasSubstr("Upgrade every node to 0.4.0 first"));
+  }
 }
 
 TEST(PeerHandshake, SaysWhichNodeIsTooOld) {

@@ -54,8 +54,7 @@ Instant DeputyLink::late_at() const {
 
 void DeputyLink::OnMessage(const Bytes& message) {
   const Result<DeputyAnswer> answer = Decode<DeputyAnswer>(message);
-  // 0.3.0 gives no age, so its clock could end no panel.
-  if (!answer.ok() || answer->age <= 0s) return Break();
+  if (!answer.ok()) return Break();
   if (seat_ ? requests_.empty() || answer->process != seat_->process : !answer->yes) return Break();
   silent_ticks_ = 0;
   heard_ = {Now(), answer->age};

@@ -7,6 +7,7 @@
 
 #include "base/hooks.h"
 #include "cluster/messages/complaints.h"
+#include "migration/unproved_end.h"
 #include "store/date.h"
 
 namespace varve {
@@ -193,6 +194,10 @@ Task<Result<bool>> Follower::ReadStore() {
     CO_RETURN_IF_ERROR(co_await replica.LoadNewestRoot());
   }
   CO_RETURN_IF_ERROR(found);
+  if (*found == Tailer::Found::kTail && tailer_.lacks_latches()) {
+    node_.shared.environment.on_fatal(UnprovedEnd());
+    co_return UnprovedEnd();
+  }
 
   const Timestamp date = DateOf(*node_.shared.environment.storage.store);
   if (tailer_.fresh_at() > replica.view().freshness.fresh_at) {

@@ -184,7 +184,7 @@ void Upstream::OnReply(const ProbeReply& reply) {
   if (!std::exchange(established_, true)) {
     node_.replica.Publish();
     node_.forwarder.Connect([this](Forward forward) { Hold(std::move(forward)); },
-                            WriteGate::Route::kLink, link_->peer_is_old());
+                            WriteGate::Route::kLink);
   }
 }
 

@@ -21,15 +21,6 @@ Error Unknown(std::string_view why) {
 // A leader with deputies outlasts that, and could only pile up refusals that it cannot log.
 bool LeaderHasStalled(const View& view) { return view.panel && view.LogHasStalled(Now()); }
 
-// A leader of 0.3.0 reads no NOTAFTER but a commit's own. It does keep to a proposal's deadline, so
-// this gives any other as one.
-Timestamp SteadyDeadlineForOldLeader(const Command& command, ClusterTime now) {
-  const auto* commit = std::get_if<Commit>(&command);
-  const NotAfter unread = commit != nullptr ? commit->copy_not_after : DeadlineOf(command);
-  // A client may name any deadline, and a far one would overflow.
-  return std::clamp(unread.value_or(Timestamp::Max()), now.ts - 1h, now.ts + 1h) - now.gained;
-}
-
 }  // namespace
 
 Error NoLeaderInTime() {
@@ -58,9 +49,8 @@ void Forwarder::Submit(std::vector<Submission> submissions) {
   submitted_.Notify();
 }
 
-void Forwarder::Connect(Channel channel, WriteGate::Route route, bool leader_is_old) {
+void Forwarder::Connect(Channel channel, WriteGate::Route route) {
   channel_ = std::move(channel);
-  leader_is_old_ = leader_is_old;
   connected_at_ = Now();
   served_since_connected_ = false;
   ++connections_;
@@ -103,10 +93,6 @@ void Forwarder::SendFrom(uint64_t sequence) {
       gate_.OnSent(entry, now, time.ts);
       Proposal& proposal = entry.submission.proposal;
       proposal.steady_deadline = steady + left;
-      if (leader_is_old_) {
-        proposal.steady_deadline =
-            std::min(proposal.steady_deadline, SteadyDeadlineForOldLeader(proposal.command, time));
-      }
       forward.proposals.push_back(proposal);
       bytes += entry.bytes;
       ++next;

@@ -29,8 +29,8 @@ class Forwarder {
   void Submit(std::vector<Submission> submissions);
 
   // Sends the undecided commands, and from now on new ones. The channel keeps order, and leads to
-  // the newest View's epoch. An old leader is one of release 0.3.0.
-  void Connect(Channel channel, WriteGate::Route route, bool leader_is_old = false);
+  // the newest View's epoch.
+  void Connect(Channel channel, WriteGate::Route route);
   void Disconnect() { channel_ = nullptr; }
 
   // The record at `slot` has been applied.
@@ -63,7 +63,6 @@ class Forwarder {
   uint64_t last_sequence_ = 0;
   PendingMap pending_;
   Channel channel_;
-  bool leader_is_old_ = false;
   std::optional<uint64_t> withheld_from_;  // A sequence, while the log has stalled.
   Instant connected_at_;
   bool served_since_connected_ = false;

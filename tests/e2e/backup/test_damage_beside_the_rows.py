@@ -54,6 +54,7 @@ def test_verify_passes_an_upgrade_that_was_killed_after_an_anchor(
     old_roots = len(list((old / "roots").iterdir()))
     upload(old, f"{BUCKET}/old", proxy.direct)
     store, roots = f"s3://{BUCKET}/old", folder.parent / "old" / "roots"
+    varve("upgrade", "--store", store, "--through", 0)
     node = start_cluster(nodes=1, store=store).leader()
     wait_until(lambda: len(list(roots.iterdir())) >= old_roots + 2, "a settled root")
     with proxy.holding("PUT", "/roots/") as wait_until_held:

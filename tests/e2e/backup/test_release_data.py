@@ -50,7 +50,7 @@ def test_store_is_sound(release, store):
 
 
 def test_cluster_keeps_its_past_and_goes_on(release, start_cluster):
-    cluster = start_cluster(nodes=2, store=release / "store")
+    cluster = start_cluster(nodes=2, store=release.moved("store"))
     for command, ts in release.expected["tokens"]:
         assert cluster.follower().call(*command) == ts
     for node in cluster.nodes:
@@ -86,7 +86,7 @@ def test_writes_that_no_record_confirms_are_kept(release, start_cluster):
     versions = json.loads((release / "cut-short.json").read_text())
     acknowledged = {(key.encode(), fingerprint(key.encode()), ts) for key, ts in versions.items()}
     last = max(store.glob("log/*/*"))
-    cluster = start_cluster(store=store)
+    cluster = start_cluster(store=release.moved("cut-short"))
     for node in cluster.nodes:
         assert set(map(tuple, rows_at(node, "LATEST"))) >= acknowledged
 
@@ -109,7 +109,8 @@ def test_backups_restore_before_and_after_another(release, start_cluster, new_st
     backups = release / "backups"
     expected = [release.rows_at(ts) for ts in release.expected["backups"]]
     if source:
-        node = start_cluster(nodes=1, store=release / source).nodes[0]
+        store = release.moved(source) if source == "store" else release / source
+        node = start_cluster(nodes=1, store=store).nodes[0]
         node.call("COMMIT", "PUT", "hot", "newer", "DEL", "row/100")
         (take_over if source == "restored" else back_up)(node, backups)
         varve("verify", "--store", backups)

@@ -15,7 +15,7 @@ import pytest
 import redis
 from harness import varve, wait_until
 from minio_server import BUCKET, running_minio
-from release_data import Release, rows_at, split_off_last_slots, upload
+from release_data import Release
 from rig.processes import wait_for
 from small_disk import mounted_tmpfs
 
@@ -118,23 +118,6 @@ def test_a_new_leader_waits_for_records_that_are_out_of_sight(pool, start_cluste
         newcomer = cluster.add_node(wait=False)
         wait_until(lambda: re.search("waiting for|cannot follow|leads epoch", newcomer.log()))
     assert wait_until(lambda: newcomer.call("MGET", *keys)) == [b"kept"] * len(keys)
-
-
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
-def test_an_upgrade_waits_for_records_that_are_out_of_sight(pool, start_cluster, tmp_path, version):
-    drives = pool(5, parity=2)  # With three, a listing would show them.
-    whole = Release(version, tmp_path) / "cut-short"
-    early, late = split_off_last_slots(whole, tmp_path)
-    upload(early, f"{BUCKET}/old", os.environ)
-    with drives.away(0, 1):
-        upload(late, f"{BUCKET}/old", os.environ)
-        time.sleep(NOTICE_SECONDS)
-    with drives.away(2, 3):
-        node = start_cluster(0, store=f"s3://{BUCKET}/old").add_node(wait=False)
-        wait_until(lambda: re.search("drives are away|leads epoch", node.log()))
-        assert "leads epoch" not in node.log()
-    expected = rows_at(start_cluster(1, store=whole).leader(), "LATEST")
-    assert wait_until(lambda: rows_at(node, "LATEST")) == expected
 
 
 def test_verify_reports_an_end_of_the_log_that_is_out_of_sight(pool, start_cluster):

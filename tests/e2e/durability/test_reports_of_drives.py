@@ -1,16 +1,12 @@
 """What nodes and backups do about MinIO's drives, with a proxy that gives the account of them."""
 
 import json
-import os
 import re
-import shutil
-import time
 import uuid
 
-import pytest
 from harness import varve, wait_until
 from minio_server import BUCKET
-from release_data import Release, rows_at, upload
+from release_data import upload
 from s3_proxy import failure
 
 
@@ -51,37 +47,6 @@ def test_a_backup_heals_only_once_it_is_saved(proxy, start_cluster, tmp_path):
     varve(*command)
     assert "/roots/" in paths[0]
     assert f"/{prefix}/bystander" in paths
-
-
-@pytest.mark.parametrize("last_shown", [0, 2], ids=["an empty log", "a handover"])
-def test_an_upgrade_loses_no_hidden_epoch(proxy, start_cluster, tmp_path, last_shown):
-    whole = Release("0.3.0", tmp_path) / "store"
-    early, late = shutil.copytree(whole, tmp_path / "early"), tmp_path / "late"
-    epochs = [*early.glob("log/*"), *early.glob("epochs/*")]
-    hidden = [path for path in epochs if int(path.name[:16], 16) > last_shown]
-    for path in [*hidden, *early.glob("roots/*-*"), *sorted(early.glob("manifests/*"))[1:]]:
-        os.renames(path, late / path.relative_to(early))
-    prefix, missed, asked_at = f"{BUCKET}/{uuid.uuid4().hex}", [], []
-
-    def report_late(_, path):
-        if f"/epochs/{last_shown + 1:016x}" in path:
-            missed.append(path)
-        if not path.endswith("/storageinfo"):
-            return None
-        if missed:
-            asked_at.append(time.monotonic())
-        return three_drives("offline" if asked_at and asked_at[-1] > asked_at[0] + 2 else "ok")
-
-    upload(early, prefix, proxy.direct)
-    proxy.intercept = report_late
-    node = start_cluster(0, store=f"s3://{prefix}").add_node(wait=False)
-    assert wait_until(lambda: re.search("can hide|leads epoch", node.log()))[0] == "can hide"
-    node.kill()  # An upload does not bring all back at once, as a drive does.
-    upload(late, prefix, proxy.direct)
-    proxy.intercept = lambda *_: None
-    node.start()
-    expected = rows_at(start_cluster(1, store=whole).leader(), "LATEST")
-    assert wait_until(lambda: rows_at(node, "LATEST")) == expected
 
 
 def failing_reads_of(folder):

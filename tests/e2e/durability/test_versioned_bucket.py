@@ -62,6 +62,7 @@ def test_a_node_upgrades_a_store_that_had_versioning_and_tells_of_that(start_clu
     set_versioning("Enabled")
     upload(old, f"{BUCKET}/old", os.environ)
     set_versioning("Suspended")
+    varve("upgrade", "--store", f"s3://{BUCKET}/old", "--through", 0)
     node = start_cluster(1, store=f"s3://{BUCKET}/old").leader()
     expected = rows_at(start_cluster(1, store=old).leader(), "LATEST")
     assert wait_until(lambda: rows_at(node, "LATEST")) == expected

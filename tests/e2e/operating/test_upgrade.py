@@ -175,3 +175,21 @@ def test_backup_by_this_release_is_restored_after_going_back(start_cluster, new_
     varve("backup", "--node", node.address, "--to", backups)
     varve("restore", "--from", backups, "--store", store, executable=PREVIOUS)
     assert add_previous(start_cluster(0, store=store)).call("GET", "key") == b"value"
+
+
+def test_first_backup_after_the_upgrade_shuts_older_tools_out(start_cluster, new_store):
+    node, backups = start_previous(start_cluster, new_store(), nodes=1).nodes[0], new_store()
+    backup = ("backup", "--node", node.address, "--to", backups)
+    varve(*backup, executable=PREVIOUS)
+    restart(node, BINARY)
+    wait_until(lambda: node.call("UPGRADE", 4))
+    node.call("SET", "key", "value")
+    varve(*backup)
+    for command in backup, ("restore", "--from", backups, "--store", new_store()):
+        refused = varve(*command, executable=PREVIOUS, check=False)
+        assert (refused.returncode, TOO_OLD in refused.stderr) == (2, True), refused
+
+    store = new_store()
+    varve("restore", "--from", backups, "--store", store)
+    restored = start_cluster(1, store=store).leader()
+    assert (restored.call("GET", "key"), formats(restored)) == (b"value", [(4, 4)])

@@ -285,24 +285,12 @@ def test_a_peer_must_know_the_password(start_cluster, password_file):
     assert not writes_without_the_password(cluster)
 
 
-def test_an_upgraded_cluster_demands_the_password_once_its_store_says_so(
-    start_cluster, password_file, tmp_path
-):
+def test_an_upgraded_cluster_demands_the_password_at_once(start_cluster, password_file, tmp_path):
     store = Release("0.3.0", tmp_path) / "store"
     cluster = start_cluster(0, store=store, client_options={"password": PASSWORD})
     nodes = [cluster.add_node(password_file=password_file, never_lead=i > 0) for i in range(2)]
-    assert writes_without_the_password(cluster)
-    (store / "peers-need-password").touch()
-    wait_until(lambda: all("must now prove" in node.log() for node in nodes), "the change")
     assert not writes_without_the_password(cluster)
     wait_until(lambda: nodes[1].call("SET", "k", "v"), "a forwarded write")
-    run("verify", "--store", store)
-
-    # The first step of the way back to 0.3.0.
-    (store / "peers-need-password").unlink()
-    nodes[1].restart()
-    wait_until(lambda: nodes[1].call("SET", "k", "w"), "a forwarded write")
-    assert not writes_without_the_password(cluster)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only certificates can hide it")

@@ -168,7 +168,6 @@ def test_a_certificate_is_not_taken_up_if_only_its_own_node_trusts_it(rotation):
 
 
 def test_a_peer_that_closes_with_no_alert_has_refused_a_certificate(secured, certify):
-    """So a node of 0.3.0 does."""
     cluster, _ = secured
     node, files = cluster.nodes[0], certify("old", host="IP:127.0.0.1,IP:127.0.0.2")
     peer = cluster.add_node(advertise="127.0.0.2", never_lead=True, **files)

@@ -177,14 +177,6 @@ def test_a_pin_is_renewed_while_repin_outwaits_a_copy():
     assert len(relay.copies) > 4
 
 
-def test_a_setting_reaches_a_node_that_takes_no_deadline_for_it():
-    with stand_in() as relay:
-        relay.script = lambda words: b'-ERR unknown setting "notafter"' if words[4:] else b"+OK"
-        with varve.connect(relay.address) as db:
-            db.config_set("retention", "20s")
-    assert [len(copy) for copy in relay.copies] == [6, 4]
-
-
 @pytest.mark.parametrize(("ahead", "held"), [(2, 0), (95, 75)])
 def test_a_leader_that_was_frozen_with_its_clocks_refuses_a_write_from_before(
     start_cluster, connect, tmp_path, ahead, held

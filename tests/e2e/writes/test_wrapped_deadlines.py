@@ -78,20 +78,12 @@ def test_execute_sends_no_wrapper_of_the_callers(words):
     assert relay.copies == []
 
 
-def test_execute_reaches_a_node_that_wraps_nothing():
+def test_execute_never_goes_without_its_deadline():
     with stand_in() as relay:
         relay.script = lambda _: b'-ERR unknown command "WITHDEADLINE"'
-        with varve.connect(relay.address) as db:
-            assert db.execute("SET", "k", "v") == b"OK"
-
-
-def test_one_old_node_costs_no_other_its_deadline():
-    with stand_in("old") as old, stand_in("new") as new:
-        refusals = [b'-ERR unknown command "WITHDEADLINE"', b"-NOLEADER now"]
-        old.script, new.script = lambda _: refusals.pop(0), lambda _: b"+OK"
-        with varve.connect([old.address, new.address]) as db:
-            db.execute("CONFIG SET", "lease", "3s")
-    assert [copy[-2] for copy in new.copies] == [b"NOTAFTER"]
+        with varve.connect(relay.address) as db, pytest.raises(varve.InvalidRequestError):
+            db.execute("SET", "k", "v")
+    assert [copy[-2] for copy in relay.copies] == [b"NOTAFTER"]
 
 
 def test_a_callers_own_deadline_does_not_outlast_the_call(shared_cluster, connect, key):

@@ -32,8 +32,8 @@ void ExpectSteadyService(TestCluster& cluster) {
 class SlowStore : public testing::TestWithParam<int> {
  protected:
   explicit SlowStore(bool may_misplace = false)
-      : recovery_(10s + (may_misplace ? 40 : 20) * latency_) {
-    cluster_.store().conditions().may_misplace = may_misplace;
+      : recovery_(10s + (may_misplace ? 40 : 20) * latency_),
+        cluster_({.node = {.trust_clock = false}, .like_minio = may_misplace}) {
     cluster_.Put("k", "v");
   }
 
@@ -69,7 +69,7 @@ class SlowStore : public testing::TestWithParam<int> {
 
   const Duration latency_ = GetParam() * 1ms;
   const Duration recovery_;
-  TestCluster cluster_{{.node = {.trust_clock = false}}};
+  TestCluster cluster_;
 };
 
 TEST_P(SlowStore, IsServedAfterItTurnsSlow) { ExpectServiceAfterSlowing(); }

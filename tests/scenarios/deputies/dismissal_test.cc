@@ -66,21 +66,6 @@ class Dismissing : public DeputiesTest {
     other().Put("k", "new");
   }
 
-  // Writes what the `takeover` of 0.3.0 does, which waits for nothing.
-  void TakeOverAsOldTool() {
-    SimStore& store = cluster_.store();
-    const ClusterId id = cluster_.cluster_id();
-    const LogPosition last = *ParseRecordName(store.Names("log/").back());
-    const Epoch epoch{last.epoch.number + 1, 7};
-    const std::string claim = ClaimName(id, epoch.number);
-    store.Write(claim, Seal(id, claim, epoch.nonce));
-    store.Write(DoorName(id, epoch.number), DoorBytes());
-    const Record start{.position = {epoch, last.slot + 1}, .body = EpochStart{{epoch}, last.epoch}};
-    for (const Record& record : {start, VacancyRecord(start.next())}) {
-      store.Write(NameOf(id, record), SealRecord(id, record));
-    }
-  }
-
   Result<std::optional<Panel>> RunTakeOver(Assurances given = {}) {
     const std::unique_ptr<Store> store = cluster_.store().Connect(cluster_.outside());
     TaskScope scope;
@@ -262,33 +247,6 @@ TEST_F(Dismissing, AMistakenTakeoverAllowsNoStaleRead) {
   for (TestNode* member : seated_) EXPECT_EQ(member->Get("k"), "LAGGING");
 }
 
-TEST_F(Dismissing, ATakeoverByTheOldToolAllowsNoStaleRead) {
-  CutThePanelOff();
-  cluster_.RunFor(2s);
-  TakeOverAsOldTool();
-  cluster_.RunFor(1s);
-  other(1).Restart();
-  cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", kTimeToOutwait + 2s);
-  other().Put("k", "new");
-  for (TestNode* member : seated_) EXPECT_EQ(member->Get("k"), "LAGGING");
-}
-
-TEST_F(Dismissing, ATakeoverByTheOldToolShowsNoWriteThatThePanelLacks) {
-  for (TestNode* member : seated_) CutOthersOffFrom(*member);
-  const SimStore::Trap held(cluster_.store(), Creates("log/", leader()), Fate::kHoldReply);
-  auto write = leader().SubmitAsync(Write(OpKind::kPut, "k", "new"));
-  cluster_.RunFor(100ms);
-  CutThePanelOff();
-  cluster_.RunFor(2s);
-  TakeOverAsOldTool();
-  cluster_.RunFor(2s);
-  ASSERT_EQ(leader().Get("k"), "old");
-  EXPECT_LE(other().view()->applied_ts(), leader().view()->applied_ts());
-  cluster_.WaitUntil([this] { return AnOtherLeads(); }, "a takeover", kTimeToOutwait + 2s);
-  other().Put("other", "value");
-  EXPECT_EQ(other().Get("k"), "new");
-}
-
 TEST_F(Dismissing, AMistakenTakeoverAllowsNoStaleReadAfterThePanelsLinksWereReset) {
   CutThePanelOff();
   Executor::Current().PostAt(Now() + 20s,
@@ -372,7 +330,7 @@ TEST_F(Dismissing, ATakeoverDoesNotTryToOutwaitAPanelThatNeverLapses) {
   cluster_.RunFor(kTimeToOutwait);
   ExpectNobodyTakesOver();
   EXPECT_EQ(Outcome(RunTakeOver()), "ERR");
-  EXPECT_EQ(Outcome(RunTakeOver({.panel_is_dead = true})), "OK");
+  EXPECT_EQ(Outcome(RunTakeOver({.stopped_through = Timestamp{}})), "OK");
 }
 
 TEST_F(Dismissing, ATakeoverOutlastsAFailedRequest) {

@@ -8,12 +8,11 @@ namespace {
 class HiddenRoots : public testing::Test {
  protected:
   HiddenRoots() {
-    store_.conditions().may_misplace = true;
     cluster_.Put("k", "old");
     cluster_.Cycle();
   }
 
-  TestCluster cluster_;
+  TestCluster cluster_{{.like_minio = true}};
   SimStore& store_ = cluster_.store();
 };
 

@@ -16,7 +16,6 @@ class LateRecord : public testing::TestWithParam<bool> {
     for (TestNode& node : cluster.nodes()) {
       node.options().host_clock = node.options().trust_clock = false;
     }
-    cluster.store().conditions().may_misplace = true;
     RestartAll(cluster);
     return cluster.leader();
   }
@@ -74,7 +73,7 @@ class LateRecord : public testing::TestWithParam<bool> {
     }
   }
 
-  TestCluster cluster{{.nodes = 2}};
+  TestCluster cluster{{.nodes = 2, .like_minio = GetParam()}};
   TestNode& old = Prepare(cluster);
   TestNode& next = cluster.follower();
   const ClusterId id = cluster.cluster_id();

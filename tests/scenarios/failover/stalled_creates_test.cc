@@ -4,8 +4,9 @@
 namespace varve::sim {
 namespace {
 
-TestCluster Leasing(Duration lease) {
-  return TestCluster({.settings = {.retention = 1h, .checkpoint_interval = 1h, .lease = lease}});
+TestCluster Leasing(Duration lease, bool like_minio = false) {
+  return TestCluster({.settings = {.retention = 1h, .checkpoint_interval = 1h, .lease = lease},
+                      .like_minio = like_minio});
 }
 
 // The store holds the leader's next creates for so long each, and is then as quick as ever. Nobody
@@ -34,8 +35,7 @@ WorldTime Failover(TestCluster& cluster, TestNode& leader) {
 // The leader dies 2 s after the stalls.
 WorldTime FailoverAfter(const std::vector<Duration>& stalls, Duration lease,
                         bool may_misplace = false) {
-  TestCluster cluster = Leasing(lease);
-  cluster.store().conditions().may_misplace = may_misplace;
+  TestCluster cluster = Leasing(lease, may_misplace);
   TestNode& leader = Stall(cluster, stalls);
   cluster.RunFor(1s);
   cluster.Heal();

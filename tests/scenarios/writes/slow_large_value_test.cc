@@ -10,8 +10,7 @@ class SlowLargeValue : public testing::TestWithParam<bool> {};
 
 // A create is two requests there, so the leader's newest confirmed record is always over 1 s old.
 TEST_P(SlowLargeValue, CommitsAtEveryNodeOnAMinioThatTakesHalfASecond) {
-  TestCluster cluster({.node = {.trust_clock = GetParam()}});
-  cluster.store().conditions().may_misplace = true;
+  TestCluster cluster({.node = {.trust_clock = GetParam()}, .like_minio = true});
   cluster.Put("k", "v");
   SetStoreLatency(cluster, 550ms);
   cluster.RunFor(40s);

@@ -1,6 +1,5 @@
 """Sends the commands that change a cluster, but have no token and so no receipt."""
 
-import re
 import time
 from collections.abc import Sequence
 from typing import Any
@@ -8,13 +7,10 @@ from typing import Any
 from . import errors
 from ._attempts import Attempts
 from ._deadlines import Deadlines
-from ._link import Limit, Link
 from ._router import Router
 from ._signals import own
 from .values import Word
 
-# How a node of release 0.3.0, which a rolling upgrade may have left, refuses such a deadline.
-_NO_DEADLINES = re.compile("notafter|withdeadline|number of arguments|slowlog", re.IGNORECASE)
 _WRAPPER = "WITHDEADLINE"
 _RENEWALS_PER_LIFETIME = 3
 _CHANGES = frozenset(
@@ -54,31 +50,13 @@ def change(
         raise errors.UnknownOutcomeError(f"it may or may not take effect: {error}") from error
 
 
-class _WhereKnown(Deadlines):
-    """Sends a copy with no deadline only to a node that has just refused one."""
-
-    def exchange(
-        self, link: Link, connection: Any, words: Sequence[Word], limit: Limit | None
-    ) -> Any:
-        try:
-            return super().exchange(link, connection, words, limit)
-        except own(errors.InvalidRequestError) as error:
-            if not _NO_DEADLINES.search(str(error)):
-                raise
-        again = link.open(connection.extra_seconds)
-        if again.node_name != connection.node_name:
-            again.disconnect()
-            raise errors.UnreachableError(f"{link.address} no longer leads to the same node")
-        return link.exchange(again, words[1:] if words[0] == _WRAPPER else words, limit)
-
-
 class TimedChange:
     """One call's copies, each with a deadline, so that none takes effect after `guard` ends."""
 
     def __init__(self, router: Router, patience: float) -> None:
         self._router = router
         self._patience = patience
-        self._deadlines = _WhereKnown()
+        self._deadlines = Deadlines()
         self.guard = self._deadlines.guard
 
     def send(

@@ -86,12 +86,7 @@ class Session:
         if timed:
             send = timed.send
         least = self.seen.least(when_word(at), self.now)
-        try:
-            pin_id, ts = send("PIN", when_word(at), seconds, "TOKEN", secrets.token_hex(16))
-        except own(errors.InvalidRequestError) as error:
-            if "number of arguments" not in str(error):  # Release 0.1.0 takes no token here.
-                raise
-            pin_id, ts = send("PIN", when_word(at), seconds)
+        pin_id, ts = send("PIN", when_word(at), seconds, "TOKEN", secrets.token_hex(16))
         if timed:
             timed.outwait_renewing(pin_id, seconds)
         if ts < least:
