@@ -6,7 +6,7 @@
 # make audit     check the promises in the docs from outside, under faults
 # make lint      check formatting, types and layering
 # make sanitize  run the tests under ASan+UBSan and TSan
-# make fuzz      run every fuzz target for FUZZ_SECONDS, under ASan+UBSan
+# make fuzz      run every fuzz target FUZZ_RUNS times, or more if it is quick, under ASan+UBSan
 # make deb       build build/varve_<version>_<architecture>.deb
 # make wheel     build the Python client, as build/varve-<version>-py3-none-any.whl
 # make install   install under PREFIX
@@ -17,7 +17,7 @@ JOBS := $(shell scripts/count-jobs)
 TEST_JOBS ?= $(JOBS)
 # A cluster test runs several processes, but they mostly wait, and use about a third of a core.
 CLUSTER_JOBS := $(shell echo $$(( ($(JOBS) + 1) / 2 )))
-FUZZ_SECONDS ?= 60
+FUZZ_RUNS ?= 10000
 PREFIX ?= /usr/local
 
 # Every run of a commit makes the same draws. Never change this to pass: `make soak` tries others.
@@ -110,7 +110,7 @@ planted-bugs: build-check
 	scripts/planted_bugs.py --jobs $(TEST_JOBS)
 
 fuzz: build-fuzz
-	tests/fuzz/run $(SEED) $(FUZZ_SECONDS)
+	tests/fuzz/run $(SEED) $(FUZZ_RUNS)
 
 lint: packages-lint build-lint
 	JOBS=$(JOBS) scripts/lint
