@@ -25,14 +25,18 @@ SEED ?= 1
 SEEDS ?= 10000
 ROUNDS ?= 1
 export RC_PARAMS = seed=$(SEED)
+export PYTHONHASHSEED = $(SEED)
 
 # Debian's modules belong to Debian's Python. loadgroup deals the tests out one by one, in order.
 PYTEST := /usr/bin/python3 -m pytest --dist loadgroup --durations 20
-ctest = ctest --test-dir build/$1 --parallel $(TEST_JOBS) --output-on-failure --progress --timeout 900
+# The tests of the build that $1 names. The time limit only ends a test that hangs.
+ctest = ctest --test-dir build/$1 --parallel $(TEST_JOBS) --output-on-failure --progress \
+  --no-tests=error --timeout 1800
 SANITIZERS := asan tsan
 
 .PHONY: all demo quick soak test test-s3 audit audit-directory audit-s3 audit-deputies audit-checker models \
-  steady-pipelines properties sweep sweep-deputies sweep-failing-minio planted-bugs sanitize fuzz lint deb wheel install clean
+  large-simulation steady-pipelines properties sweep sweep-deputies sweep-failing-minio \
+  planted-bugs sanitize fuzz lint previous-release deb wheel install clean
 .SECONDARY:
 # Only .ci/schedule.mk knows which targets can share the machine.
 ifndef SCHEDULED
@@ -45,24 +49,32 @@ demo: all
 	build/varve demo
 
 quick: build-check
-	$(call ctest,check) --exclude-regex '^Simulation\.'
+	$(call ctest,check) --label-exclude 'sweep|large'
 	build/check/sim/varve-sim --jobs $(TEST_JOBS) --count 200
 
 soak:
 	scripts/soak $(SEEDS) $(ROUNDS)
 
-test: all ctest-check audit e2e-directory faults-directory models
+test: all unit-check simulated-check large-simulation audit e2e-directory faults-directory models
 
 test-s3: e2e-s3 faults-s3 steady-pipelines audit-s3
 
-sanitize: $(SANITIZERS:%=sanitize-%)
+sanitize: $(SANITIZERS:%=unit-%) simulated-asan $(SANITIZERS:%=e2e-%)
 
-$(SANITIZERS:%=sanitize-%): sanitize-%: ctest-% e2e-%
+# Every test that has none of the simulator's labels, so that none can be left out.
+unit-check $(SANITIZERS:%=unit-%): unit-%: build-%
+	$(call ctest,$*) --label-exclude 'simulated|sweep|large'
 
-e2e-directory e2e-s3: e2e-%: all packages-test
+simulated-check simulated-asan: simulated-%: build-%
+	$(call ctest,$*) --label-regex 'simulated|sweep'
+
+large-simulation: build-check
+	$(call ctest,check) --label-regex large
+
+e2e-directory e2e-s3: e2e-%: all previous-release packages-test
 	VARVE_TEST_STORE=$* $(PYTEST) -n $(CLUSTER_JOBS) tests/e2e
 
-$(SANITIZERS:%=e2e-%): e2e-%: build-%
+$(SANITIZERS:%=e2e-%): e2e-%: build-% previous-release
 	VARVE_BINARY=build/$*/varve $(PYTEST) -n $(CLUSTER_JOBS) tests/e2e
 
 faults-directory faults-s3: faults-%: all build-check
@@ -134,8 +146,16 @@ install: all
 clean:
 	rm -rf build
 
-ctest-%: build-%
-	$(call ctest,$*)
+# The last release, which the cluster tests roll from and back to. Outside CI they skip without it.
+PREVIOUS := c50b8c8e
+previous-release: packages-build
+	if ! git cat-file -e $(PREVIOUS); then echo "This copy lacks commit $(PREVIOUS)."; else \
+	  mkdir -p build/previous/$(PREVIOUS) && \
+	  git archive $(PREVIOUS) | tar -x -C build/previous/$(PREVIOUS) && \
+	  cd build/previous/$(PREVIOUS) && \
+	  cmake --preset release --log-level=WARNING && \
+	  CCACHE_BASEDIR=$$PWD CCACHE_NOHASHDIR=1 cmake --build build --parallel $(JOBS) --target varve && \
+	  ln -f build/varve ..; fi
 
 build-%: configure-%
 	cmake --build --preset $* --parallel $(JOBS)

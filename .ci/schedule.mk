@@ -1,36 +1,62 @@
 # Which of the Makefile's targets share the machine in CI, and who yields. See journal/ci.md.
+# There are three phases: the builds, the timed stages, and all the rest.
 
 SCHEDULED := yes
 include Makefile
 
-# Three builds' C++ tests may run at once, beside the cluster tests.
+BUILDS := build-release build-check build-asan build-tsan build-fuzz previous-release
+# These judge how long each answer took.
+TIMED := steady-pipelines audit-directory audit-s3 audit-deputies faults-directory faults-s3
+# These mostly wait, on real clocks, and need a core at once when they wake.
+PROMPT := e2e-directory e2e-s3 e2e-asan e2e-tsan unit-check unit-asan unit-tsan planted-bugs
+# These only compute. The kernel takes a core that runs one of them for idle.
+PATIENT := simulated-check simulated-asan audit-checker models lint fuzz
+
+# There is memory for two sets of compilers. The large simulation waits for build-check.
+build-asan: | build-check
+previous-release: | build-release
+build-tsan: | previous-release
+build-fuzz: | build-tsan
+$(filter-out build-check,$(BUILDS)): private PREFIX_COMMAND := nice
+
+# Or the first syncs of the timed stages would wait for gigabytes of programs.
+.PHONY: flush
+flush: | $(BUILDS) build-lint
+	sync --file-system build
+
+# Its store falls behind its pace even beside the other timed stages.
+steady-pipelines: | flush
+$(filter-out steady-pipelines,$(TIMED)): | steady-pipelines
+
+CORES := $(shell /usr/bin/python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))')
+on_cores = taskset --cpu-list $(shell echo $(wordlist $1,$2,$(CORES)) | tr ' ' ,)
+ifneq ($(word 32,$(CORES)),)
+audit-directory: private PREFIX_COMMAND := $(call on_cores,1,7)
+audit-s3: private PREFIX_COMMAND := $(call on_cores,8,14)
+audit-deputies: private PREFIX_COMMAND := $(call on_cores,15,21)
+faults-directory: private PREFIX_COMMAND := $(call on_cores,22,26)
+faults-s3: private PREFIX_COMMAND := $(call on_cores,27,31)
+steady-pipelines: private PREFIX_COMMAND := $(call on_cores,1,31)
+large-simulation: private PREFIX_COMMAND := $(call on_cores,32,32)
+else
+# On a smaller machine they take turns.
+audit-s3: | audit-directory
+audit-deputies: | audit-s3
+faults-directory: | audit-deputies
+faults-s3: | faults-directory
+large-simulation: | $(TIMED)
+endif
+
+$(PROMPT) $(PATIENT): | $(TIMED)
+$(PATIENT): private PREFIX_COMMAND := chrt --idle 0
 TEST_JOBS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
-
-# These judge how long each answer took, so nothing else runs beside them.
-QUIET := audit-directory audit-s3 audit-deputies faults-directory faults-s3 steady-pipelines
-# These need a core at once when they wake, or run for a fixed time.
-PROMPT := e2e-directory e2e-s3 e2e-asan e2e-tsan ctest-check ctest-asan ctest-tsan planted-bugs fuzz
-# These only compute, so they get the time that the others leave.
-PATIENT := audit-checker models lint
-LATER_BUILDS := build-asan build-tsan build-fuzz
-
-$(QUIET): | build-release build-check
-# Its store falls behind its pace even beside those.
-$(filter-out steady-pipelines,$(QUIET)): | steady-pipelines
-$(PROMPT) $(PATIENT) $(LATER_BUILDS): | $(QUIET)
-# At most two sets of cluster tests share the disk, and three sets of compilers the memory.
-e2e-asan: | e2e-s3
-e2e-tsan: | e2e-directory
-lint: | build-tsan
-
-NICENESS := 0
-# Long tests wait for these two.
-build-asan build-tsan: private NICENESS := 12
-build-fuzz $(PATIENT): private NICENESS := 19
+# With so few workers, these still end before the other cluster tests.
+e2e-s3: private CLUSTER_JOBS := $(shell echo $$(( ($(JOBS) + 2) / 3 )))
+unit-check unit-asan unit-tsan planted-bugs: private TEST_JOBS := $(shell echo $$(( ($(JOBS) + 7) / 8 )))
 
 # A failed test holds up no other stage. sum_up.py finds it in the logs.
-.IGNORE: $(QUIET) $(PROMPT) $(PATIENT)
+.IGNORE: $(TIMED) $(PROMPT) $(PATIENT) large-simulation
 
 .ONESHELL:
 SHELL := .ci/stage
-.SHELLFLAGS = $@ $(NICENESS)
+.SHELLFLAGS = $@ $(PREFIX_COMMAND)

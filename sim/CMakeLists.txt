@@ -29,6 +29,12 @@ foreach(library varve_sim_world varve_sim varve_sim_run)
   target_precompile_headers(${library} REUSE_FROM common_headers)
 endforeach()
 
+# The simulator has one thread. Under TSan, only the libraries that unit tests use are built.
+if(VARVE_SANITIZE STREQUAL thread)
+  set_target_properties(varve_sim varve_sim_run PROPERTIES EXCLUDE_FROM_ALL ON)
+  return()
+endif()
+
 add_executable(varve-sim run/main.cc run/sweep.cc)
 add_dependencies(varve-sim sim_branches)
 target_include_directories(varve-sim PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
@@ -41,14 +47,14 @@ else()
   add_test(NAME Simulation.FixedSeeds COMMAND varve-sim --jobs 4 --count 3000 --require-branches)
   add_test(NAME Simulation.FailingMinio
            COMMAND varve-sim --jobs 1 --count 500 --failing-minio 71002596)
-  add_test(NAME Simulation.LargeCluster COMMAND varve-sim --nodes 256 --most-events 25600000 3)
-  set_tests_properties(Simulation.FailingMinio Simulation.LargeCluster PROPERTIES COST 100)
+  set_tests_properties(Simulation.FailingMinio PROPERTIES COST 100 LABELS sweep)
   # It takes about 10 minutes of one core. Its bound is on events, so that load cannot fail it.
-  set_tests_properties(Simulation.LargeCluster PROPERTIES TIMEOUT 3600)
+  add_test(NAME Simulation.LargeCluster COMMAND varve-sim --nodes 256 --most-events 25600000 3)
+  set_tests_properties(Simulation.LargeCluster PROPERTIES LABELS large)
 endif()
 file(STRINGS failed-seeds.txt failed_seeds REGEX "^[0-9]+$")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed-seeds.txt)
 add_test(NAME Simulation.SeedsThatOnceFailed COMMAND varve-sim --jobs 4 ${failed_seeds})
 # ctest starts the costliest tests first, and has no times of its own in a new build.
 set_tests_properties(Simulation.FixedSeeds Simulation.SeedsThatOnceFailed
-                     PROPERTIES PROCESSORS 4 COST 100)
+                     PROPERTIES PROCESSORS 4 COST 100 LABELS sweep)

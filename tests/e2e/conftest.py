@@ -1,7 +1,7 @@
 """Fixtures for tests of real clusters.
 
 VARVE_BINARY chooses the program (build/varve by default). VARVE_TEST_STORE=s3 puts every store in a
-MinIO on loopback.
+MinIO on loopback, and leaves out the tests that it would make no difference to.
 """
 
 import contextlib
@@ -31,9 +31,51 @@ LONGEST = (
     "test_bench",
     "test_connections",
 )
+# Each test in these files brings a store of its own, and never calls `new_store`.
+OWN_STORES = (
+    "test_absent_drives",
+    "test_after_failover",
+    "test_backup_garbage",
+    "test_backup_races",
+    "test_crowded_looks",
+    "test_deltas",
+    "test_drives_in_turn",
+    "test_false_misses",
+    "test_full_backup_store",
+    "test_full_minio",
+    "test_full_store",
+    "test_half_hidden_store",
+    "test_hidden_old_records",
+    "test_lost_tail",
+    "test_lost_voucher",
+    "test_lying_store",
+    "test_minio_syncs",
+    "test_own_store",
+    "test_partly_writable_store",
+    "test_power_cut",
+    "test_replacing_creates",
+    "test_reports_of_drives",
+    "test_rollback",
+    "test_root",
+    "test_stalled_store",
+    "test_store_outage",
+    "test_unsynced_minio",
+    "test_upgrade_with_a_drive_away",
+    "test_verify",
+    "test_verify_on_minio",
+    "test_versioned_bucket",
+)
+ON_S3 = os.environ.get("VARVE_TEST_STORE") == "s3"
 
 
-def pytest_collection_modifyitems(items):
+def takes_any_store(item):
+    return "new_store" in item.fixturenames and item.path.stem not in OWN_STORES
+
+
+def pytest_collection_modifyitems(config, items):
+    if ON_S3:
+        config.hook.pytest_deselected(items=[item for item in items if not takes_any_store(item)])
+        items[:] = filter(takes_any_store, items)
     items.sort(key=lambda item: [item.path.stem != name for name in LONGEST])
 
 
@@ -58,7 +100,7 @@ def minio(tmp_path_factory):
 @pytest.fixture(scope="session")
 def new_store(request, tmp_path_factory):
     """Call it for the URL of an empty store."""
-    if os.environ.get("VARVE_TEST_STORE") == "s3":
+    if ON_S3:
         bucket = request.getfixturevalue("minio")
         yield lambda: f"{bucket}/{uuid.uuid4().hex}"
     else:

@@ -5,7 +5,8 @@ target_link_libraries(varve_fuzz PUBLIC varve_admin varve_sim varve_server GTest
 
 add_executable(fuzz_test fuzz_test.cc)
 target_link_libraries(fuzz_test PRIVATE varve_fuzz GTest::gtest_main)
-gtest_discover_tests(fuzz_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+gtest_discover_tests(fuzz_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                     PROPERTIES LABELS ${label})
 
 if(VARVE_SANITIZE MATCHES fuzzer)
   add_executable(varve-fuzz main.cc)
