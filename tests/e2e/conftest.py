@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 import pytest
 from harness import STEADY_LEASE, Cluster, varve
 from minio_server import BUCKET, running_minio
+from rig.clocks import Clock
 from rig.delay import delayed
 from rig.ports import Ports
 from rig.processes import flags
@@ -229,6 +230,12 @@ def key(request):
 @pytest.fixture
 def lone(start_cluster):
     return start_cluster(nodes=1).nodes[0]
+
+
+@pytest.fixture
+def clock(tmp_path):
+    """For a node that is started with `prefix=clock.prefix`."""
+    return Clock(tmp_path / "clock")
 
 
 @pytest.fixture

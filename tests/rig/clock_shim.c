@@ -1,6 +1,5 @@
-// Preloaded into a node, this moves its wall clock and holds back its CLOCK_BOOTTIME, by the
-// microseconds in the file that CLOCK_SHIM names. libfaketime would do, but it deadlocks with
-// jemalloc.
+// Preloaded into a node, this moves its wall clock and holds back or stops its CLOCK_BOOTTIME, by
+// the microseconds in the file that CLOCK_SHIM names. libfaketime deadlocks with jemalloc.
 
 #define _GNU_SOURCE
 
@@ -17,6 +16,7 @@
 struct Errors {
   int64_t wall_ahead_us;
   int64_t boottime_behind_us;
+  int64_t boottime_stops_at_us;  // Or 0, if it runs on. It is written after the field above.
 };
 
 static int (*real_clock)(clockid_t, struct timespec*);
@@ -55,9 +55,26 @@ int timerfd_settime(int timer, int flags, const struct itimerspec* setting,
 int clock_gettime(clockid_t clock, struct timespec* now) {
   // The allocator asks before Load has run.
   if (real_clock == NULL) return (int)syscall(SYS_clock_gettime, clock, now);
-  const int result = real_clock(clock, now);
+  int result;
+  int64_t stops_at_us;
+  int64_t behind_us;
+  do {
+    stops_at_us = errors->boottime_stops_at_us;
+    behind_us = errors->boottime_behind_us;
+    result = real_clock(clock, now);
+  } while (stops_at_us != errors->boottime_stops_at_us);
   if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) Add(now, errors->wall_ahead_us);
-  if (clock == CLOCK_BOOTTIME) Add(now, -errors->boottime_behind_us);
+  if (clock == CLOCK_BOOTTIME) Add(now, -behind_us);
+  if (clock == CLOCK_BOOTTIME && stops_at_us != 0 &&
+      now->tv_sec * 1000000 + now->tv_nsec / 1000 >= stops_at_us) {
+    *now = (struct timespec){0};
+    Add(now, stops_at_us);
+    // The thread's timer may have gone off too early, so it looks again soon.
+    const struct itimerspec soon = {.it_value.tv_nsec = 1000000};
+    if (last_set.timer >= 0) syscall(SYS_timerfd_settime, last_set.timer, 0, &soon, NULL);
+    last_set.behind_us = -1;
+    return result;
+  }
   // A frozen machine's timer waits for its clock, but this one has gone off during the pause.
   if (last_set.timer >= 0 && last_set.behind_us != errors->boottime_behind_us) {
     const struct itimerspec setting = last_set.setting;

@@ -2,6 +2,9 @@
 
 import mmap
 import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 
@@ -14,7 +17,7 @@ class Clock:
         if not library.exists():
             source = Path(__file__).with_name("clock_shim.c")
             subprocess.run(["gcc", "-O2", "-shared", "-fPIC", "-o", library, source], check=True)
-        file.write_bytes(bytes(16))
+        file.write_bytes(bytes(24))
         with file.open("r+b") as opened:
             self._errors = memoryview(mmap.mmap(opened.fileno(), 0)).cast("q")
         # Put before a command, this runs it on these clocks.
@@ -26,3 +29,19 @@ class Clock:
     def miss(self, seconds: float) -> None:
         """Takes time off CLOCK_BOOTTIME. Do it while its processes have been stopped as long."""
         self._errors[1] += round(seconds * 1e6)
+
+    @contextmanager
+    def gaining_at_most(self, seconds: float) -> Iterator[None]:
+        """However long the block takes, CLOCK_BOOTTIME stops once it has gained this much.
+
+        So a busy machine cannot make a step of a test late in the eyes of the node.
+        """
+        stops_at = self._errors[2] = self._boottime() + round(seconds * 1e6)
+        try:
+            yield
+        finally:
+            self._errors[1] += max(0, self._boottime() - stops_at)
+            self._errors[2] = 0
+
+    def _boottime(self) -> int:
+        return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000 - self._errors[1]

@@ -17,15 +17,6 @@ class OverwrittenError(Exception):
     pass
 
 
-class OverranError(Exception):
-    """A busy machine held up the test itself, so what it sent is not what a promise covers."""
-
-
-def check_before(deadline):
-    if time.monotonic() >= deadline:
-        raise OverranError
-
-
 def deafen(wire):
     """Makes the kernel drop every packet that comes for this socket, as a cut would."""
     accept_nothing = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
@@ -45,6 +36,13 @@ def nodes_end(port, wire):
 
 def window_is_shut(port, wire):
     return any(timer.startswith("04:") for timer in nodes_end(port, wire)[1:])
+
+
+def has_read_all(port, wire):
+    """Whether the node has read all that was sent. A close counts as a byte until then."""
+    ends = f"0100007F:{port:04X} 0100007F:{wire.socket.getsockname()[1]:04X} "
+    queues = Path("/proc/net/tcp").read_text().partition(ends)[2].split()[1:2]
+    return all(int(queue.partition(":")[2], 16) <= 1 for queue in queues)
 
 
 def wait_for_clients(node, count, **options):
@@ -95,18 +93,9 @@ def expect_newer_values_to_stay(node, connect, deliver_late, tries=5):
     """`deliver_late(wire, key)` sets the key to "newer", and lets an older write through.
 
     On a slow machine a try can end in a reset or a refusal, so one that ends well proves little.
-    One that overran does not count, and is made again.
     """
-    judged = 0
-    for key in range(10 * tries):
-        try:
-            with contextlib.suppress(ConnectionError):
-                deliver_late(connect(node), key)
-        except OverranError:
-            continue
+    for key in range(tries):
+        with contextlib.suppress(ConnectionError):
+            deliver_late(connect(node), key)
         if wait_until(lambda key=key: node.call("GET", key)) != b"newer":
             raise OverwrittenError
-        judged += 1
-        if judged == tries:
-            return
-    raise AssertionError(f"only {judged} tries were on time")

@@ -12,9 +12,9 @@ import pytest
 from harness import PATIENCE, wait_until
 from rig.resp import frame
 from writes.sockets import (
-    check_before,
     deafen,
     expect_newer_values_to_stay,
+    has_read_all,
     heal,
     hide_a_cut_in_a_pause,
     nodes_end,
@@ -22,6 +22,21 @@ from writes.sockets import (
     wait_for_clients,
     window_is_shut,
 )
+
+WITHIN_A_HOLD = 0.24  # A suspect write is held for 0.25 s.
+
+
+@pytest.fixture
+def clocked(start_cluster, clock):
+    """A lone node, on a clock that the test can stop."""
+    return start_cluster(nodes=0).add_node(prefix=clock.prefix)
+
+
+def while_a_resend_is_expected(clock, expected_until):
+    """Stops the clock half a second before the node would take a late write for a fresh one."""
+    left = expected_until - 0.5 - time.monotonic()
+    assert left > 0, "the node was too slow to take a write after its pause"
+    return clock.gaining_at_most(left)
 
 
 def wait_for_close(node, wire):
@@ -68,41 +83,32 @@ def test_a_write_that_comes_after_a_cut_is_dropped(lone, connect, reply_in_fligh
 def test_a_write_that_a_short_cut_held_applies_only_if_its_client_still_waits(
     lone, connect, closes
 ):
-    def reply_after_a_cut():
-        wire = connect(lone)
-        assert wire("SET", "k", "kept") == "OK"
-        cuts = lone.info()["varve_client_cuts"]
-        deafen(wire)
-        wait_until(lambda: lone.info()["varve_client_cuts"] > cuts)
-        heal(wire)
-        # A kernel resends the write and the close together.
-        wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-        with contextlib.suppress(OSError):  # On a slow machine the cut may end in a reset.
-            wire.send(frame("SET", "k", "held") + (b"" if closes else frame("QUIT")))
-            if closes:
-                wire.socket.shutdown(socket.SHUT_WR)
-        return wire.rest()
-
-    assert wait_until(reply_after_a_cut).startswith(b"-LAGGING" if closes else b"+OK")
+    wire = connect(lone)
+    assert wire("SET", "k", "kept") == "OK"
+    cuts = lone.info()["varve_client_cuts"]
+    deafen(wire)
+    wait_until(lambda: lone.info()["varve_client_cuts"] > cuts)
+    heal(wire)
+    # A kernel resends the write and the close together.
+    wire.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    wire.send(frame("SET", "k", "held") + (b"" if closes else frame("QUIT")))
+    if closes:
+        wire.socket.shutdown(socket.SHUT_WR)
+    assert wire.rest().startswith(b"-LAGGING" if closes else b"+OK")
     assert lone.call("GET", "k") == (b"kept" if closes else b"held")
 
 
 @pytest.mark.parametrize("seconds", [2.5, 6.2])
-def test_a_close_after_a_cut_that_a_pause_hid_is_giving_up(lone, connect, seconds):
-    def reply_after_a_cut():
-        wire = connect(lone)
-        expected_until = hide_a_cut_in_a_pause(lone, wire, seconds)
-        wait_until(lambda: lone.call("SET", "k", "newer"))
+def test_a_close_after_a_cut_that_a_pause_hid_is_giving_up(clocked, clock, connect, seconds):
+    wire = connect(clocked)
+    expected_until = hide_a_cut_in_a_pause(clocked, wire, seconds)
+    wait_until(lambda: clocked.call("SET", "k", "newer"))
+    with while_a_resend_is_expected(clock, expected_until):
         time.sleep(1.5)  # Until the resend. Just after a pause any close is giving up.
-        with contextlib.suppress(OSError):  # On a slow machine the cut may end in a reset.
-            send_with_the_close(wire, frame("SET", "k", "abandoned"))
-        on_time = time.monotonic() < expected_until
-        reply = wire.rest()
-        # A write that the test itself sent too late is an ordinary one, and may be served.
-        return reply if on_time or reply != b"+OK\r\n" else None
-
-    assert wait_until(reply_after_a_cut, timeout=60).startswith(b"-LAGGING")
-    assert wait_until(lambda: lone.call("GET", "k")) == b"newer"
+        send_with_the_close(wire, frame("SET", "k", "abandoned"))
+        wait_until(lambda: has_read_all(clocked.port, wire))
+    assert wire.rest().startswith(b"-LAGGING")
+    assert wait_until(lambda: clocked.call("GET", "k")) == b"newer"
 
 
 def test_a_pause_with_no_cut_costs_a_client_that_waits_nothing_but_time(lone, connect):
@@ -225,43 +231,44 @@ def test_a_client_that_never_comes_back_is_forgotten(lone, connect):
 
 
 def close_in_the_next_segment(wire, request):
-    held_until = time.monotonic() + 0.25
     wire.send(request)
-    time.sleep(0.2)  # Less than a suspect write is held.
+    time.sleep(0.2)
     wire.socket.shutdown(socket.SHUT_WR)
-    check_before(held_until)
 
 
 @pytest.mark.parametrize("resend", [send_with_the_close, close_in_the_next_segment])
 def test_a_close_after_a_hidden_cut_is_giving_up_though_earlier_input_was_waiting(
-    lone, connect, resend
+    clocked, clock, connect, resend
 ):
     def deliver_late(wire, key):
-        expected_until = hide_a_cut_in_a_pause(lone, wire, 2.5, sent_first=frame("PING"))
-        wait_until(lambda: lone.call("SET", key, "newer"))
-        time.sleep(2)  # Until the resend.
-        resend(wire, frame("SET", key, "abandoned"))
-        check_before(expected_until)
+        expected_until = hide_a_cut_in_a_pause(clocked, wire, 2.5, sent_first=frame("PING"))
+        wait_until(lambda: clocked.call("SET", key, "newer"))
+        with while_a_resend_is_expected(clock, expected_until):
+            time.sleep(2)  # Until the resend.
+        with clock.gaining_at_most(WITHIN_A_HOLD):
+            resend(wire, frame("SET", key, "abandoned"))
         wire.rest()
 
-    expect_newer_values_to_stay(lone, connect, deliver_late)
+    expect_newer_values_to_stay(clocked, connect, deliver_late)
 
 
-def test_a_close_that_comes_during_a_hold_counts_though_the_node_was_not_running(lone, connect):
+def test_a_close_that_comes_during_a_hold_counts_though_the_node_was_not_running(
+    clocked, clock, connect
+):
     def deliver_late(wire, key):
-        expected_until = hide_a_cut_in_a_pause(lone, wire, 2.5)
-        wait_until(lambda: lone.call("SET", key, "newer"))
-        time.sleep(2)  # Until the resend.
-        held_until = time.monotonic() + 0.25
-        wire.send(frame("SET", key, "abandoned"))
-        time.sleep(0.05)
-        lone.pause()
+        expected_until = hide_a_cut_in_a_pause(clocked, wire, 2.5)
+        wait_until(lambda: clocked.call("SET", key, "newer"))
+        with while_a_resend_is_expected(clock, expected_until):
+            time.sleep(2)  # Until the resend.
         try:
-            wire.socket.shutdown(socket.SHUT_WR)
-            check_before(min(held_until, expected_until))
+            with clock.gaining_at_most(WITHIN_A_HOLD):
+                wire.send(frame("SET", key, "abandoned"))
+                time.sleep(0.05)
+                clocked.pause()
+                wire.socket.shutdown(socket.SHUT_WR)
             time.sleep(0.22)  # Past the end of the hold, but too short to be noticed as a pause.
         finally:
-            lone.resume()
+            clocked.resume()
         wire.rest()
 
-    expect_newer_values_to_stay(lone, connect, deliver_late, tries=3)
+    expect_newer_values_to_stay(clocked, connect, deliver_late, tries=3)

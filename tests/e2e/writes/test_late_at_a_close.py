@@ -9,20 +9,21 @@ import time
 import pytest
 from harness import wait_until
 from rig.resp import frame, frames
-from writes.sockets import OverwrittenError, send_with_the_close, window_is_shut
+from writes.sockets import OverwrittenError, has_read_all, send_with_the_close, window_is_shut
 
 
-def test_a_half_close_behind_a_slow_commit_is_not_giving_up(start_cluster, connect):
-    node = start_cluster(1, store_delay="700ms", lease="10s").nodes[0]
-
-    def is_served():  # On a busy machine one try may be held up for long enough to be refused.
-        wire = connect(node)
+def test_a_half_close_behind_a_slow_commit_is_not_giving_up(start_cluster, connect, clock):
+    node = start_cluster(0, store_delay="700ms", lease="10s").add_node(prefix=clock.prefix)
+    wire = connect(node)
+    assert wire("PING") == "PONG"
+    # The second write has 0.1 s from the close in which to leave for the leader.
+    with clock.gaining_at_most(0.69):
         wire.send(frame("SET", "first", 1))
         time.sleep(0.6)
         send_with_the_close(wire, frame("SET", "last", 1))
-        return wire.rest() == b"+OK\r\n" * 2
-
-    wait_until(is_served)
+        wait_until(lambda: has_read_all(node.port, wire))
+        node.info()  # It has had a turn since.
+    assert wire.rest() == b"+OK\r\n" * 2
 
 
 def test_a_pipeline_that_is_half_closed_a_moment_later_is_served(lone, connect):
