@@ -10,7 +10,7 @@ import time
 import pytest
 import redis
 from backups import contents
-from harness import varve, wait_until
+from harness import STEADY_LEASE, varve, wait_until
 
 
 def back_up(cluster, store, *options):
@@ -65,7 +65,9 @@ def restored(start_cluster, new_store):
 
 
 def test_each_backup_under_load_restores_to_the_same_digest(start_cluster, new_store, restored):
-    cluster = start_cluster(nodes=2, retention="1s", checkpoint_interval="200ms")
+    cluster = start_cluster(
+        nodes=2, lease=STEADY_LEASE, retention="1s", checkpoint_interval="200ms"
+    )
     node, backups, digests = cluster.nodes[1], new_store(), {}
     fill(node, 30_000)
     with writes_to(node, 30_000):
@@ -82,17 +84,17 @@ def test_each_backup_under_load_restores_to_the_same_digest(start_cluster, new_s
         assert restored(backups, "--at", ts).digest() == digest
 
 
-def test_later_backup_copies_only_what_changed(cluster, new_store, restored):
-    node, backups = cluster.nodes[0], new_store()
+def test_later_backup_copies_only_what_changed(steady_cluster, new_store, restored):
+    node, backups = steady_cluster.nodes[0], new_store()
     fill(node, 5000)
-    assert back_up(cluster, backups)[1:] == (5004, 0)
-    assert back_up(cluster, backups)[1:] == (0, 0)
+    assert back_up(steady_cluster, backups)[1:] == (5004, 0)
+    assert back_up(steady_cluster, backups)[1:] == (0, 0)
 
     node.call("MSET", "a-first-key", "new", "row/000007", "changed")
     for huge in range(5):
         node.call("PUT", f"row/00400{huge}", bytes(30 << 20))
     node.call("DEL", "row/000000", "row/002500", b"\xff\x005000")
-    assert back_up(cluster, backups)[1:] == (7, 3)
+    assert back_up(steady_cluster, backups)[1:] == (7, 3)
     assert restored(backups).digest() == node.digest()
 
 
@@ -136,11 +138,11 @@ def test_restored_cluster_refuses_the_past_that_it_never_had(start_cluster, new_
             assert node.call("GETAT", readable, "stock")[1][0][0] == b"10"
 
 
-def test_only_the_newest_backups_are_kept(cluster, new_store):
+def test_only_the_newest_backups_are_kept(steady_cluster, new_store):
     backups, timestamps = new_store(), []
     for value in range(3):
-        cluster.nodes[0].call("PUT", "key", value)
-        timestamps.append(back_up(cluster, backups, "--keep", 2)[0])
+        steady_cluster.nodes[0].call("PUT", "key", value)
+        timestamps.append(back_up(steady_cluster, backups, "--keep", 2)[0])
 
     listed = varve("restore", "--from", backups, "--list").stdout.splitlines()
     assert [int(line.split()[0]) for line in listed] == timestamps[1:]
@@ -190,12 +192,14 @@ def test_wrong_stores_are_refused(start_cluster, new_store):
     varve("verify", "--store", backups)
 
 
-def test_later_backup_has_long_runs_of_deletes_among_its_changes(cluster, new_store, restored):
-    node, backups = cluster.nodes[0], new_store()
+def test_later_backup_has_long_runs_of_deletes_among_its_changes(
+    steady_cluster, new_store, restored
+):
+    node, backups = steady_cluster.nodes[0], new_store()
     fill(node, 70_000)
-    back_up(cluster, backups)
+    back_up(steady_cluster, backups)
     for first in (*range(1000, 31_000, 1000), *range(40_000, 70_000, 1000)):
         node.call("DEL", *(f"row/{key:06}" for key in range(first, first + 1000)))
     node.call("MSET", "row/000999", "before", "row/025000", "among", "row/031000", "after")
-    assert back_up(cluster, backups)[1:] == (3, 59_999)
+    assert back_up(steady_cluster, backups)[1:] == (3, 59_999)
     assert restored(backups).digest() == node.digest()

@@ -119,8 +119,8 @@ def test_two_drivers_meet_at_running_floor_servers_and_merge(floor_servers, tmp_
     assert merged["follower_us_per_request"] > 0
 
 
-def test_the_floor_and_a_real_cluster_are_not_taken_for_each_other(floor_servers, cluster):
-    node = cluster.nodes[0]
+def test_the_floor_and_a_real_cluster_are_not_taken_for_each_other(floor_servers, steady_cluster):
+    node = steady_cluster.nodes[0]
     assert "a real node" in varve(*arguments(floor=True, node=node.address), check=False).stderr
     assert node.call("RANGE", "LATEST")[2] == []
     refused = varve(*arguments(node=floor_servers[0]), check=False)
@@ -185,17 +185,19 @@ def test_the_leader_can_be_spared_with_the_rates_unchanged(steady_cluster):
         assert (node["longest_wait_ms"] == 0) == (node["name"] == leader.name)
 
 
-def test_a_fast_scan_is_read_in_strands_that_miss_no_key(cluster):
-    summary = bench(node=cluster.nodes[0].address, writes=0, scan_rows=4999, scan_length="200ms")
+def test_a_fast_scan_is_read_in_strands_that_miss_no_key(steady_cluster):
+    summary = bench(
+        node=steady_cluster.nodes[0].address, writes=0, scan_rows=4999, scan_length="200ms"
+    )
     assert {scan["rows"] for scan in summary["scans"] if scan["finished"]} == {4999}
 
 
-def test_an_uneven_load_keeps_the_rates_and_can_share_a_few_connections(cluster):
+def test_an_uneven_load_keeps_the_rates_and_can_share_a_few_connections(steady_cluster):
     uneven = {"burst": 4, "busy_node_weight": 4, "shared_connections": True, "connections": 6}
-    command = [BINARY, *arguments(node=cluster.nodes[0].address, scans=0, **uneven)]
+    command = [BINARY, *arguments(node=steady_cluster.nodes[0].address, scans=0, **uneven)]
 
     def connections():
-        return [node.info()["connected_clients"] for node in cluster.nodes]
+        return [node.info()["connected_clients"] for node in steady_cluster.nodes]
 
     idle = connections()
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as run:
@@ -209,8 +211,8 @@ def test_an_uneven_load_keeps_the_rates_and_can_share_a_few_connections(cluster)
     assert summary["waits"]["documents"]["per_s"] == pytest.approx(12, abs=1)
 
 
-def test_a_rerun_starts_from_the_data_that_the_last_run_left(cluster):
-    shared = {"node": cluster.nodes[0].address, "seed": 7, "length": "2s"}
+def test_a_rerun_starts_from_the_data_that_the_last_run_left(steady_cluster):
+    shared = {"node": steady_cluster.nodes[0].address, "seed": 7, "length": "2s"}
     refused = varve(*arguments(rerun=1, **shared), check=False)
     assert "leave out --rerun" in refused.stderr
     bench(**shared)
@@ -258,8 +260,8 @@ def test_a_rerun_starts_its_own_cluster_on_the_last_runs_store(tmp_path, new_sto
     assert bench(rerun=1, **shared)["commits_per_s"] > 0
 
 
-def test_a_write_behind_the_benchmarks_back_fails_the_run(cluster):
-    node = cluster.nodes[0]
+def test_a_write_behind_the_benchmarks_back_fails_the_run(steady_cluster):
+    node = steady_cluster.nodes[0]
     command = [BINARY, *arguments(node=node.address, writes=0)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as run:
         wait_until(lambda: node.call("PINS"), "the scans to start")

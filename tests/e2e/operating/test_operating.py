@@ -39,12 +39,12 @@ def test_status_has_a_row_for_each_node(steady_cluster):
     assert all(row[-3:] == ["ago", version, "3"] for row in rows)
 
 
-def test_status_json_gives_checkpoints_and_pins(cluster):
-    node = cluster.nodes[0]
+def test_status_json_gives_checkpoints_and_pins(steady_cluster):
+    node = steady_cluster.nodes[0]
     wait_for_members(node, 3)
     node.call("PUT", "shipment/7", "loaded")
     pin, pinned_ts = node.call("PIN", "LATEST", 600)
-    checkpoint = cluster.checkpoint()
+    checkpoint = steady_cluster.checkpoint()
     report = json.loads(status(node, "--json").stdout)
     assert [(each["id"], each["ts"]) for each in report["pins"]] == [(pin, pinned_ts)]
     for each in report["nodes"]:

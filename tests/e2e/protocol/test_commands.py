@@ -3,7 +3,7 @@
 import datetime
 
 import pytest
-from harness import varve, wait_until
+from harness import STEADY_LEASE, varve, wait_until
 from rig.resp import frame
 
 MIB = 1 << 20
@@ -240,7 +240,9 @@ def test_stepdown_hands_over_to_the_named_node(steady_cluster, connect):
 
 
 def test_what_is_below_the_horizon_is_tooold(start_cluster, connect):
-    cluster = start_cluster(nodes=2, retention="1s", checkpoint_interval="100ms")
+    cluster = start_cluster(
+        nodes=2, lease=STEADY_LEASE, retention="1s", checkpoint_interval="100ms"
+    )
     db = connect(cluster.follower())
     db("MSET", "a", 1, "b", 2)
     cursor, _ = db("SCAN", 0, "COUNT", 1)

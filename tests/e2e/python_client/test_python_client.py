@@ -107,8 +107,8 @@ def test_pages_grow_no_larger_than_a_node_allows(start_cluster):
             assert sum(1 for _ in snapshot.scan(page_rows=200_000)) == 130_000
 
 
-def test_administration(cluster):
-    with varve.connect(",".join(node.address for node in cluster.nodes)) as db:
+def test_administration(steady_cluster):
+    with varve.connect(",".join(node.address for node in steady_cluster.nodes)) as db:
         wait_until(lambda: len(db.nodes()) == 3)
         assert db.info()["varve_name"] == "node0"
         db.config_set("retention", "2h")
@@ -118,7 +118,7 @@ def test_administration(cluster):
         db.repin(pin.id, 1000)
         assert db.pins()[0].seconds_left > 100
         db.unpin(pin.id)
-        successor = cluster.follower()
+        successor = steady_cluster.follower()
         db.step_down(successor.name)
         wait_until(lambda: (successor.name, successor.address, "leader") in db.nodes())
 

@@ -66,8 +66,8 @@ def test_a_scan_goes_on_when_its_node_is_killed(cluster, role):
         assert [row[:2] for row in seen] == [(key, b"old") for key in keys]
 
 
-def test_a_scan_asks_for_its_next_page_before_its_rows_are_taken(cluster):
-    node, requests = cluster.follower(), []
+def test_a_scan_asks_for_its_next_page_before_its_rows_are_taken(steady_cluster):
+    node, requests = steady_cluster.follower(), []
     node.call("MSET", "a", 1, "b", 2, "c", 3)
     with (
         delayed((LOOPBACK, 0), (LOOPBACK, node.port), lambda: requests.append(1) or 0) as address,

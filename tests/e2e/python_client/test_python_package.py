@@ -18,7 +18,7 @@ def run(*command, code=0, **options):
     return done.stdout + done.stderr
 
 
-def test_the_installed_wheel_runs_the_examples(cluster, tmp_path):
+def test_the_installed_wheel_runs_the_examples(steady_cluster, tmp_path):
     run("make", "-C", ROOT, "wheel", f"WHEEL_DIR={tmp_path}")
     [wheel] = tmp_path.glob("varve-*.whl")
     run("/usr/bin/python3", "-m", "venv", "--system-site-packages", tmp_path / "venv")
@@ -26,7 +26,7 @@ def test_the_installed_wheel_runs_the_examples(cluster, tmp_path):
     run(python, "-m", "pip", "install", "--no-index", "--no-deps", wheel)
     assert list(tmp_path.glob("venv/lib/*/site-packages/varve/py.typed"))
     examples = shutil.copytree(ROOT / "clients/python/examples", tmp_path / "examples")
-    node = cluster.follower().address
+    node = steady_cluster.follower().address
     varve("import", examples / "shipments.csv", "--key=id", "--prefix=shipment/", "--node", node)
 
     def example(name, *arguments, code=0):
@@ -36,16 +36,16 @@ def test_the_installed_wheel_runs_the_examples(cluster, tmp_path):
         lines = example("dispatcher_report.py", *arguments).splitlines()
         return [" ".join(line.split()) for line in lines[1:]]
 
-    before = str(cluster.leader().call("NOW"))
+    before = str(steady_cluster.leader().call("NOW"))
     assert example("update_status.py", "1001", "loaded").startswith("loaded at timestamp")
     assert "already loaded" in example("update_status.py", "1001", "booked", code=1)
     assert "no shipment 9" in example("update_status.py", "9", "loaded", code=1)
     hull = ["Hull delivered 1", "Hull in-transit 1"]
     assert report() == [*hull, "Leeds loaded 3"]
     assert report(before) == [*hull, "Leeds booked 1", "Leeds loaded 2"]
-    cluster.leader().call("PUT", "shipment/7", "as in the README")
+    steady_cluster.leader().call("PUT", "shipment/7", "as in the README")
     assert report() == ["? unreadable 1", *hull, "Leeds loaded 3"]
-    cluster.leader().call("PUT", "shipment/7", '{"depot": null, "status": "booked"}')
+    steady_cluster.leader().call("PUT", "shipment/7", '{"depot": null, "status": "booked"}')
     assert report() == [*hull, "Leeds loaded 3", "None booked 1"]
 
 

@@ -5,8 +5,8 @@ from rig.resp import frame
 from stand_in import stand_in
 
 
-def test_copies_of_a_pin_share_it_and_keep_what_each_was_promised(cluster, connect):
-    first, second = (connect(node) for node in cluster.nodes[:2])
+def test_copies_of_a_pin_share_it_and_keep_what_each_was_promised(steady_cluster, connect):
+    first, second = (connect(node) for node in steady_cluster.nodes[:2])
     pin, ts = first("PIN", "LATEST", 3600, "TOKEN", "t")
     again, later_ts = second("PIN", "LATEST", 60, "TOKEN", "t")
     [(listed, kept_ts, left)] = first("PINS")

@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from harness import STEADY_LEASE
 from rig.resp import Failure, frames
 
 CLIENTS = 6
@@ -148,6 +149,8 @@ def run_client(name, nodes, connect, allowed):
     ids=["roomy", "cramped"],
 )
 def test_replies_are_those_of_one_request_at_a_time(start_cluster, connect, options, allowed):
-    nodes = start_cluster(nodes=2, checkpoint_interval="1s", cache_disk=0, **options).nodes
+    nodes = start_cluster(
+        nodes=2, lease=STEADY_LEASE, checkpoint_interval="1s", cache_disk=0, **options
+    ).nodes
     with ThreadPoolExecutor(CLIENTS) as pool:
         list(pool.map(lambda name: run_client(name, nodes, connect, allowed), range(CLIENTS)))
