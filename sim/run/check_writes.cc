@@ -54,21 +54,39 @@ void CheckDeadline(History& history, const Truth& truth, const Write& write) {
   }
 }
 
-// When a client that counts from some answer, as Varve's do, may say that the deadline has passed.
-WorldTime PassedFor(const History& history, Timestamp deadline) {
-  WorldTime passed = kForever;
+// When a client that counts from some answer, as Varve's do, may say that the deadline has passed,
+// and when it had asked for that answer.
+std::pair<WorldTime, WorldTime> PassedFor(const History& history, Timestamp deadline) {
+  std::pair<WorldTime, WorldTime> passed(kForever, kForever);
   for (const Operation& operation : history.operations) {
     const std::optional<Timestamp> ts = operation.ok() ? operation.ts() : std::nullopt;
     if (!ts || deadline > *ts + kFurthestDeadline) continue;
     const Duration left = std::max<Duration>(deadline - *ts, 0s) * 100 / 95;
-    passed = std::min<WorldTime>(passed, operation.answered + left + kDeadlineSlack);
+    passed = std::min(passed, {operation.answered + left + kDeadlineSlack, operation.sent});
   }
   return passed;
 }
 
+// Whether every member of one panel had its clock stopped while that sat, between those moments.
+bool WholePanelFroze(const History& history, WorldTime from, WorldTime to) {
+  return std::ranges::any_of(history.seatings | std::views::values, [&](const Seating& seating) {
+    return std::ranges::all_of(seating.members, [&](const std::string& member) {
+      return std::ranges::any_of(history.stopped_clocks, [&](const StoppedClock& freeze) {
+        return freeze.node == member &&
+               std::max({freeze.from, seating.from, from}) <= std::min({freeze.to, seating.to, to});
+      });
+    });
+  });
+}
+
 void CheckLanding(History& history, const Write& write) {
   if (!write.committed || !write.commit.not_after) return;
-  const WorldTime passed = PassedFor(history, *write.commit.not_after);
+  const auto [passed, counted_from] = PassedFor(history, *write.commit.not_after);
+  // Then only its timestamp settles a MAXTS (M2), as CheckDeadline and the exact reads see to.
+  if (write.commit.deadline_kind == DeadlineKind::kMaxTs &&
+      WholePanelFroze(history, counted_from, passed)) {
+    return;
+  }
   for (const Operation& later : history.operations) {
     if (!later.ok() || later.sent <= passed || !later.ts() || later.ts() >= write.committed)
       continue;

@@ -97,7 +97,8 @@ struct Operation {
 
   // For a write: the leader took its deadline to have passed, though its own clock said otherwise.
   bool presumed_late() const {
-    return Is(ErrorCode::kOverloaded) && error->message.find("NOTAFTER") != std::string::npos;
+    return Is(ErrorCode::kOverloaded) &&
+           error->message.find("may have passed") != std::string::npos;
   }
 
   // Whether it is a read that found no place between two writes, because of this error.

@@ -38,6 +38,7 @@ Nemesis::Nemesis(Stage& stage)
   if (stage.plan.starts_with_latches) {
     kinds_.insert(kinds_.end(), kinds_.size() / 4 + 1, &Nemesis::TakeDrivesInTurn);
   }
+  if (stage.plan.settings.deputies > 0) kinds_.push_back(&Nemesis::FreezeThePanel);
   stage.hooks().SetStalls([this](Process& process) { return AtPausePoint(process); });
   NoteClockErrors();
   if (striking_) scope_.Spawn(Run());
@@ -131,6 +132,20 @@ Task<> Nemesis::FreezeWithClock(Machine& victim, Duration length) {
   process.PauseWithClock();
   co_await Sleep(length);
   Thaw(victim, process);
+}
+
+// Its members stand still together, as on one host. The victim is left out, unless it leads.
+Task<> Nemesis::FreezeThePanel(Machine& victim, Duration length) {
+  Machine& leader = stage_.Leader();
+  if (!leader.serving() || !leader.view()->panel) co_return;
+  const ViewPtr view = leader.view();
+  for (Machine& machine : stage_.machines) {
+    const bool sits =
+        std::ranges::count(view->panel->seats, machine.name(), &Panel::Seat::name) > 0;
+    if (sits && (&machine != &victim || &machine == &leader)) {
+      scope_.Spawn(FreezeWithClock(machine, length));
+    }
+  }
 }
 
 // A leader is frozen with a record on its way. One step of its rivals' campaigns is held until they

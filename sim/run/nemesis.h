@@ -31,6 +31,7 @@ class Nemesis {
   Task<> Terminate(Machine& victim, Duration length);
   Task<> Freeze(Machine& victim, Duration length);
   Task<> FreezeWithClock(Machine& victim, Duration length);
+  Task<> FreezeThePanel(Machine& victim, Duration length);
   Task<> FreezeInARace(Machine& victim, Duration length);
   Task<> FreezeBehindARoot(Machine& victim, Duration length);
   void Thaw(Machine& victim, Process& process);

@@ -45,7 +45,10 @@ Timestamp Requests::PastTime() {
   return World::kGenesis;
 }
 
-Timestamp Requests::AnyDeadline() { return PastTime() + random_.Spread(10ms, 2 * kTokenLifetime); }
+Deadline Requests::AnyDeadline() {
+  return {PastTime() + random_.Spread(10ms, 2 * kTokenLifetime),
+          random_.OneOf({DeadlineKind::kNotAfter, DeadlineKind::kMaxTs})};
+}
 
 When Requests::AnyWhen() {
   const std::vector<HorizonSighting>& horizons = stage_.history.horizons;
@@ -126,7 +129,7 @@ Commit Requests::AnyCommit() {
     }
   }
   if (random_.Chance(0.1)) commit.read_at = PastTime();
-  if (random_.Chance(0.15)) commit.not_after = AnyDeadline();
+  if (random_.Chance(0.15)) AddDeadline(commit, AnyDeadline());
   return commit;
 }
 

@@ -19,7 +19,7 @@ class Requests {
   std::string Key() { return random_.Pick(keys_); }
   // One that some answer gave, or one next to it. Mostly a new one.
   Timestamp PastTime();
-  Timestamp AnyDeadline();
+  Deadline AnyDeadline();
   When AnyWhen();
   KeyRange AnyRange();
   RangeQuery AnyQuery();

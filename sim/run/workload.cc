@@ -102,7 +102,7 @@ Task<> Actor::ReadThenWrite(Client& client) {
 Task<> Actor::WriteWithToken(Client& client) {
   Commit commit = requests_.AnyCommit();
   commit.token = fmt::format("token-{}", stage_.history.writes.size());
-  if (random_.Chance(0.5)) commit.not_after = requests_.AnyDeadline();
+  if (!commit.not_after && random_.Chance(0.5)) AddDeadline(commit, requests_.AnyDeadline());
   Write& write = client.Prepare(commit);
   if (commit.not_after && random_.Chance(0.3)) scope_.Spawn(DeliverLate(write));
   const Instant end = Now() + kTokenPromise;

@@ -45,7 +45,9 @@ struct Scenario {
   double document_share = 0.01;
   double hot_key_share = 0;
   uint64_t connections = 2'000;  // That read rows. Writes and documents have others.
-  bool avoid_leader = false;     // Whichever node leads at the start.
+  // The option that ends each write, in lower case, or "none". The Python client's is the default.
+  std::string deadlines = "maxts";
+  bool avoid_leader = false;  // Whichever node leads at the start.
 
   // Uneven loads, with the same mean rates.
   double burst = 1;                 // The rate in the first tenth of each second, over the mean.

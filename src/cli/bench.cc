@@ -151,6 +151,9 @@ void AddLoadOptions(CLI::App& group, BenchOptions& options) {
   AddNumber(group, "--document-share", scenario.document_share, 0, 1,
             "The part of them that is for documents");
   AddNumber(group, "--connections", scenario.connections, 1, 1e6, "Reading connections");
+  group.add_option("--deadlines", scenario.deadlines, "What each write carries")
+      ->check(CLI::IsMember({"none", "maxts", "notafter"}))
+      ->capture_default_str();
   group.add_flag("--avoid-leader", scenario.avoid_leader,
                  "Send all of it to the nodes that do not lead at the start");
   AddNumber(group, "--scans", scenario.scans, 0, 64, "Pinned scans that run at once");

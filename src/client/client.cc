@@ -26,6 +26,11 @@ Duration FetchTime(const Request& request) {
   return fetches ? TransferTime(kMaxReadBytes) : Duration();
 }
 
+// How a node of release 0.4.0, which a rolling upgrade may have left, refuses a write.
+bool LacksMaxTs(const Result<Bytes>& reply) {
+  return reply.Is(ErrorCode::kInvalid) && reply.error().message.ends_with("error at 'MAXTS'");
+}
+
 // For the failure of a request that cannot have written anything.
 Error NotApplied(Error error) {
   if (error.code == ErrorCode::kUnknown) error.code = ErrorCode::kUnavailable;
@@ -84,12 +89,17 @@ Task<Result<Bytes>> Client::SendCopy(Request& write, Tries& tries) {
   if (doubt) {
     deadline = std::clamp(deadline, doubt->last_deadline, doubt->first_deadline + kDeadlineSpread);
   }
+  write[write.size() - 2] = deadline_word_;
   write.back() = fmt::to_string(deadline.value);
 
   const Instant earlier_until = tries.live_until;
   tries.live_until = std::max(earlier_until, end + kDeadlineSlack);
   Result<Bytes> reply = co_await node.Call(write, tries.timeout);
   if (!reply.Is(ErrorCode::kUnknown) || deadline == Timestamp{}) tries.live_until = earlier_until;
+  if (LacksMaxTs(reply) && write[write.size() - 2] == "MAXTS") {
+    deadline_word_ = "NOTAFTER";
+    co_return Error{ErrorCode::kUnavailable, reply.error().message};
+  }
   if (reply.Is(ErrorCode::kUnknown)) {
     if (deadline == Timestamp{}) co_return NotApplied(reply.error());
     if (!doubt) doubt = {.since = began, .first_deadline = deadline};
@@ -158,7 +168,7 @@ std::string NewToken() {
 
 Task<Result<Timestamp>> Client::Commit(Request ops) {
   ops.insert(ops.begin(), {"COMMIT", "TOKEN", NewToken()});
-  ops.insert(ops.end(), {"NOTAFTER", ""});
+  ops.insert(ops.end(), {"", ""});
   size_t bytes = 0;
   for (const std::string& word : ops) bytes += word.size();
   // A node takes longer over a large write, and sending it again would only start that anew.
@@ -174,8 +184,9 @@ Task<Result<Timestamp>> Client::Commit(Request ops) {
   std::move(if_cancelled).Cancel();
   if (unknown) {
     co_return MakeError(ErrorCode::kUnknown,
-                        "the write may or may not have committed; its last try got {}",
-                        reply.error());
+                        "the write may or may not have committed; a read at or after {} shows "
+                        "which. Its last try got {}",
+                        tries.doubt->last_deadline, reply.error());
   }
   CO_RETURN_IF_ERROR(reply);
   CO_ASSIGN_OR_RETURN(const int64_t ts, ParseInteger(reply->view()));

@@ -56,8 +56,9 @@ class Client {
   Task<Result<int64_t>> CallForInteger(Request request);
 
   // Applies COMMIT's `ops` at most once, under a fresh token, retrying as Call does. Any error but
-  // kUnknown means that nothing was applied. Each copy has a NOTAFTER, and kUnknown is returned
-  // only once those have passed, so the write never commits after the call has ended.
+  // kUnknown means that nothing was applied. Each copy has a MAXTS, and kUnknown is returned
+  // only once those have passed. So the write commits after the call has ended only if a leader and
+  // all its deputies were frozen, and the error names a timestamp that settles it even then.
   Task<Result<Timestamp>> Commit(Request ops);
   // By then no Commit that was cancelled can commit any more.
   Instant cancelled_until() const { return cancelled_until_; }
@@ -85,7 +86,7 @@ class Client {
       : nodes_(std::move(nodes)), current_(current) {}
 
   Future<Result<Bytes>> TryOnce(const Request& request, const Tries& tries);
-  // Sends a write, after setting its last word to this copy's deadline.
+  // Sends a write, after setting its last two words to this copy's deadline.
   Task<Result<Bytes>> SendCopy(Request& write, Tries& tries);
   // A balancer leads to another node only on a new connection.
   void LeaveNode(size_t node, size_t next);
@@ -98,6 +99,7 @@ class Client {
   // How long the last write took to be judged. On a narrow link, deadlines must allow for that.
   Duration write_time_{};
   Instant cancelled_until_ = kLongAgo;
+  std::string deadline_word_ = "MAXTS";
 };
 
 }  // namespace varve::client

@@ -48,30 +48,37 @@ Status CheckLifetime(Duration lifetime) {
 
 }  // namespace
 
-NotAfter Earlier(NotAfter one, NotAfter other) {
-  if (one && other) return std::min(*one, *other);
-  return one ? one : other;
-}
-
-NotAfter DeadlineOf(const Command& command) {
+Deadline DeadlineOf(const Command& command) {
   if (const auto* commit = std::get_if<Commit>(&command)) {
-    return Earlier(commit->not_after, commit->copy_not_after);
+    return Stricter({commit->not_after, commit->deadline_kind},
+                    {commit->copy_not_after, commit->deadline_kind});
   }
   return std::visit(
-      [](const auto& kind) -> NotAfter {
-        if constexpr (requires { kind.not_after; }) return kind.not_after;
-        return std::nullopt;
+      [](const auto& kind) -> Deadline {
+        if constexpr (requires { kind.not_after; }) return {kind.not_after, kind.deadline_kind};
+        return {};
       },
       command);
 }
 
+void AddDeadline(Commit& commit, Deadline deadline) {
+  const Deadline both = Stricter({commit.not_after, commit.deadline_kind}, deadline);
+  commit.deadline_kind = both.kind;
+  // Only a token has any use for the later of two deadlines.
+  if (commit.not_after && !commit.token.empty()) {
+    commit.copy_not_after = deadline.ts;
+  } else {
+    commit.not_after = both.ts;
+  }
+}
+
 Status CheckDeadline(const Command& command, Timestamp ts) {
-  const NotAfter not_after = DeadlineOf(command);
-  if (!not_after || ts <= *not_after || PLANTED_BUG("deadline_ignored")) return kOk;
+  const Deadline deadline = DeadlineOf(command);
+  if (!deadline.ts || ts <= *deadline.ts || PLANTED_BUG("deadline_ignored")) return kOk;
   REACHED("judge.late");
   return MakeError(ErrorCode::kLate,
-                   "the write's turn came at {}, after its NOTAFTER {}; nothing was applied", ts,
-                   *not_after);
+                   "the write's turn came at {}, after its {} {}; nothing was applied", ts,
+                   KeywordOf(deadline.kind), *deadline.ts);
 }
 
 Status Validate(const Command& command) {

@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "base/types.h"
 #include "layers/cluster_state.h"
+#include "proposal/deadline.h"
 
 namespace varve {
 
@@ -43,11 +44,6 @@ struct Op {
   std::optional<Timestamp> read_at;
 };
 
-// A command gets kLate if it would commit after this (W8).
-using NotAfter = std::optional<Timestamp>;
-
-NotAfter Earlier(NotAfter one, NotAfter other);
-
 // All its ops apply at one timestamp, or none does. With no ops, it only takes a timestamp.
 struct Commit {
   std::vector<Op> ops;
@@ -62,6 +58,8 @@ struct Commit {
   // A second deadline, for this copy alone. Its token is still kept by `not_after`, which the
   // client's other copies may have too.
   NotAfter copy_not_after;
+  // Of both. A leader of 0.4.0 skips this, here and in the other commands, and so is stricter.
+  DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
 };
 
 struct AddPin {
@@ -74,6 +72,7 @@ struct AddPin {
   int64_t id = 0;
   OptionalFields optional_fields;
   NotAfter not_after;
+  DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
 };
 
 struct RenewPin {
@@ -81,12 +80,14 @@ struct RenewPin {
   Duration lifetime{};
   OptionalFields optional_fields;
   NotAfter not_after;
+  DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
 };
 
 struct RemovePin {
   int64_t id = 0;
   OptionalFields optional_fields;
   NotAfter not_after;
+  DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
 };
 
 struct SetSetting {
@@ -100,6 +101,7 @@ struct Configure {
   std::optional<uint32_t> deputies;
   OptionalFields optional_fields;
   NotAfter not_after;
+  DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
 };
 
 struct CutNow {
@@ -110,6 +112,7 @@ struct HandOver {
   std::string successor;  // Empty for any node that may lead.
   OptionalFields optional_fields;
   NotAfter not_after;
+  DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
 };
 
 // Raises the cluster's format, which shuts out the releases that cannot read it.
@@ -117,12 +120,22 @@ struct RaiseFormat {
   FormatNumber format = 0;
   OptionalFields optional_fields;
   NotAfter not_after;
+  DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
 };
 
 using Command =
     std::variant<Commit, AddPin, RenewPin, RemovePin, Configure, CutNow, HandOver, RaiseFormat>;
 
-NotAfter DeadlineOf(const Command& command);
+Deadline DeadlineOf(const Command& command);
+// Each has the command keep to this deadline, as well as to any that it has.
+void AddDeadline(Commit& commit, Deadline deadline);
+template <typename Other>
+Other WithDeadline(Other command, Deadline deadline) {
+  const Deadline both = Stricter({command.not_after, command.deadline_kind}, deadline);
+  command.not_after = both.ts;
+  command.deadline_kind = both.kind;
+  return command;
+}
 // Fails with kLate if the command may not have that timestamp.
 Status CheckDeadline(const Command& command, Timestamp ts);
 

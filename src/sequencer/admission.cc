@@ -14,18 +14,18 @@ namespace {
 
 // For the lookups of all connections together.
 constexpr size_t kMostLookupBytes = 64 * kMiB;
-// A request for the store's date that is unanswered for this long gets another beside it.
-constexpr Duration kDatePatience = 100ms;
-constexpr Duration kDateRetryPause = 2ms;
 
 }  // namespace
 
 Admission::Admission(Store& store, const ViewCell& views, size_t limit_bytes, Handlers handlers)
-    : store_(store), views_(views), limit_bytes_(limit_bytes), handlers_(std::move(handlers)) {
-  tasks_.Spawn(KeepDated());
-}
+    : store_(store),
+      views_(views),
+      limit_bytes_(limit_bytes),
+      handlers_(std::move(handlers)),
+      by_store_({[this] { return AskStore(); }, [this] { return !empty(); }, handlers_.on_ready}),
+      by_deputies_({handlers_.ask_deputies, [this] { return !empty(); }, handlers_.on_ready}) {}
 
-void Admission::Add(Proposal proposal, bool needs_date) {
+void Admission::Add(Proposal proposal, Witness witness) {
   if (bytes_ >= limit_bytes_) {
     REACHED("admission.full");
     handlers_.refuse(
@@ -34,78 +34,47 @@ void Admission::Add(Proposal proposal, bool needs_date) {
          "the leader's queue of writes is full; nothing was applied. Send it again later"});
     return;
   }
-  bytes_ += proposal.bytes();
-  deadlines_ += DeadlineOf(proposal.command) ? 1 : 0;
-  queue_.push_back(std::move(proposal));
-  ++added_;
-  if (!needs_date) return;
-  needing_date_ = added_;
-  date_wanted_.Notify();
+  Enter(queue_, std::move(proposal), witness);
 }
 
-void Admission::AddUndated(Proposal proposal) {
-  undated_.emplace_back(dates_asked_, std::move(proposal));
-  date_wanted_.Notify();
+void Admission::AddUndated(Proposal proposal, Witness witness) {
+  Enter(undated_, std::move(proposal), witness);
+}
+
+void Admission::Enter(std::deque<Entry>& queue, Proposal proposal, Witness witness) {
+  bytes_ += proposal.bytes();
+  not_afters_ += DeadlineOf(proposal.command).needs_store() ? 1 : 0;
+  Entry& entry = queue.emplace_back(Entry{std::move(proposal)});
+  if (witness == Witness::kNone) return;
+  TimeCheck& check = witness == Witness::kStore ? by_store_ : by_deputies_;
+  entry.check = &check;
+  entry.ticket = check.Want();
 }
 
 std::optional<Proposal> Admission::NextDated(ClusterTime now) {
   if (undated_.empty()) return std::nullopt;
-  auto& [asked_before, first] = undated_.front();
-  if (date_answered_ <= asked_before && first.steady_deadline >= now.steady()) return std::nullopt;
-  Proposal proposal = std::move(first);
-  undated_.pop_front();
-  return proposal;
+  const Entry& first = undated_.front();
+  if (!first.is_dated() && first.proposal.steady_deadline >= now.steady()) return std::nullopt;
+  return TakeFront(undated_);
 }
 
-bool Admission::WantsDate() const {
-  return (dated_ < needing_date_ && bytes_ > 0) ||
-         (!undated_.empty() && date_answered_ <= undated_.back().first);
-}
-
-bool Admission::FrontAwaitsDate() const {
-  return dated_ < needing_date_ && added_ - queue_.size() >= dated_ &&
-         DeadlineOf(queue_.front().command).has_value();
-}
-
-Task<> Admission::KeepDated() {
-  for (;;) {
-    co_await date_wanted_.Wait();
-    for (Duration patience = kDatePatience; WantsDate();) {
-      const uint64_t before = date_answered_;
-      tasks_.Spawn(ReadDate());
-      // A directory answers at once.
-      if (date_answered_ == before) co_await date_read_.WaitUntil(Now() + patience);
-      patience =
-          date_answered_ > before ? kDatePatience : std::min(2 * patience, 8 * kDatePatience);
-    }
-  }
-}
-
-Task<> Admission::ReadDate() {
-  const uint64_t covered = added_;
-  const uint64_t number = ++dates_asked_;
-  const Result<bool> answer = co_await store_.Exists(std::string(kIdentityName), Lane::kLog)
-                                  .OrAt(Now() + kRequestTimeout, TimedOut());
-  if (answer.ok()) {
-    dated_ = std::max(dated_, covered);
-    date_answered_ = std::max(date_answered_, number);
-    handlers_.on_ready();
-  } else {
-    co_await Sleep(kDateRetryPause);
-  }
-  date_read_.Notify();
+Task<Status> Admission::AskStore() {
+  CO_RETURN_IF_ERROR(co_await store_.Exists(std::string(kIdentityName), Lane::kLog)
+                         .OrAt(Now() + kRequestTimeout, TimedOut()));
+  co_return kOk;
 }
 
 std::optional<Proposal> Admission::Next(const View& view, ClusterTime now) {
-  for (Expire(now); !queue_.empty() && !FrontAwaitsDate(); Expire(now)) {
-    const Connection connection(queue_.front().id.origin, queue_.front().session);
+  for (Expire(now); !queue_.empty() && queue_.front().is_dated(); Expire(now)) {
+    Proposal& first = queue_.front().proposal;
+    const Connection connection(first.id.origin, first.session);
     const bool parked = parked_.contains(connection);
-    if (!parked && Judge::CanDecide(queue_.front(), view)) return TakeFront();
+    if (!parked && Judge::CanDecide(first, view)) return TakeFront(queue_);
     // A peer may name any deadline, and a far one would overflow an Instant.
     const Timestamp deadline =
-        std::clamp(queue_.front().steady_deadline, now.steady() - 1h, now.steady() + 1h);
+        std::clamp(first.steady_deadline, now.steady() - 1h, now.steady() + 1h);
     const Instant overdue_at = Now() + (deadline - now.steady()) + 1us;
-    parked_[connection].push_back(std::move(queue_.front()));
+    parked_[connection].push_back(std::move(first));
     queue_.pop_front();
     if (!parked) tasks_.Spawn(LookAgain(connection, overdue_at));
   }
@@ -113,10 +82,10 @@ std::optional<Proposal> Admission::Next(const View& view, ClusterTime now) {
 }
 
 void Admission::Expire(ClusterTime now) {
-  while (!queue_.empty() && queue_.front().steady_deadline < now.steady()) {
+  while (!queue_.empty() && queue_.front().proposal.steady_deadline < now.steady()) {
     REACHED("admission.deadline_passed");
     handlers_.refuse(
-        TakeFront().id,
+        TakeFront(queue_).id,
         {ErrorCode::kOverloaded,
          "the leader could not take the write in time; nothing was applied. Send it again later"});
   }
@@ -140,8 +109,7 @@ Task<> Admission::LookAgain(Connection connection, Instant overdue_at) {
       parked.erase(parked.begin() + static_cast<ptrdiff_t>(i));
     }
   }
-  queue_.insert(queue_.begin(), std::make_move_iterator(parked.begin()),
-                std::make_move_iterator(parked.end()));
+  for (; !parked.empty(); parked.pop_back()) queue_.push_front({std::move(parked.back())});
   parked_.erase(connection);
   handlers_.on_ready();
 }
@@ -181,16 +149,16 @@ Task<Result<Evidence>> Admission::LookUp(const Commit& commit) {
   co_return co_await Gather(views_.Load(), commit);
 }
 
-Proposal Admission::TakeFront() {
-  Proposal proposal = std::move(queue_.front());
-  queue_.pop_front();
+Proposal Admission::TakeFront(std::deque<Entry>& queue) {
+  Proposal proposal = std::move(queue.front().proposal);
+  queue.pop_front();
   OnLeave(proposal);
   return proposal;
 }
 
 void Admission::OnLeave(const Proposal& proposal) {
   bytes_ -= proposal.bytes();
-  deadlines_ -= DeadlineOf(proposal.command) ? 1 : 0;
+  not_afters_ -= DeadlineOf(proposal.command).needs_store() ? 1 : 0;
 }
 
 }  // namespace varve

@@ -49,7 +49,8 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
           *storage.store, views, tuning.queue_bytes,
           {.refuse = [this](WriteId id,
                             Error error) { AddVerdict({.id = id, .refusal = std::move(error)}); },
-           .on_ready = [this] { Wake(); }}),
+           .on_ready = [this] { Wake(); },
+           .ask_deputies = handlers_.ask_deputies}),
       writer_(
           *storage.store, storage.cluster, first,
           {.record_bytes = tuning.record_bytes,
@@ -86,7 +87,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
 Task<std::string> Sequencer::Run() {
   while (!ending_) {
     const Instant admit_time = Admit();
-    handlers_.on_deadlines_wait(admission_.holds_deadline());
+    handlers_.on_not_afters_wait(admission_.holds_not_after());
     const Instant seal_time = SealTime();
     // A slow store may take 1 s over each request.
     const Duration patience =
@@ -136,18 +137,26 @@ void Sequencer::WarnIfTooSlow() {
 
 void Sequencer::Propose(Proposal proposal) {
   if (successor_) return;  // Its origin will send it to the next leader.
-  const bool has_deadline = DeadlineOf(proposal.command).has_value();
-  if (has_deadline) handlers_.on_deadlines_wait(true);
-  const bool needs_date = has_deadline && handlers_.may_have_thawed();
+  const Deadline deadline = DeadlineOf(proposal.command);
+  if (deadline.needs_store()) handlers_.on_not_afters_wait(true);
+  const Admission::Witness witness = WitnessFor(deadline);
   // Only commits are queued, so that a pin can be renewed while ingest is full.
   if (std::holds_alternative<Commit>(proposal.command)) {
-    admission_.Add(std::move(proposal), needs_date);
-  } else if (needs_date) {
-    admission_.AddUndated(std::move(proposal));
+    admission_.Add(std::move(proposal), witness);
+  } else if (witness != Admission::Witness::kNone) {
+    admission_.AddUndated(std::move(proposal), witness);
   } else {
     AddVerdict(DecideOther(proposal));
   }
   Wake();
+}
+
+Admission::Witness Sequencer::WitnessFor(Deadline deadline) const {
+  using enum Admission::Witness;
+  if (!deadline.ts || !handlers_.may_have_thawed()) return kNone;
+  if (deadline.needs_store() || !handlers_.has_deputies()) return kStore;
+  REACHED("sequencer.deadline_left_to_deputies");
+  return kDeputies;
 }
 
 void Sequencer::Announce(CheckpointRef checkpoint) {
@@ -228,7 +237,7 @@ Verdict Sequencer::Decide(Proposal proposal, const View& view) {
 }
 
 Status Sequencer::WatchDeadline(const Command& command) {
-  const NotAfter not_after = DeadlineOf(command);
+  const auto [not_after, kind] = DeadlineOf(command);
   if (!not_after) return kOk;
   const Timestamp now = clock_.Read().ts;
   if (now > *not_after) return kOk;  // Its turn is no earlier, so CheckDeadline refuses it.
@@ -238,16 +247,17 @@ Status Sequencer::WatchDeadline(const Command& command) {
   if (now > deadline) {
     return MakeError(ErrorCode::kOverloaded,
                      "by the store's clock the leader's has lost up to {} ms, so the "
-                     "write's NOTAFTER may have passed; nothing was applied. Send it "
+                     "write's {} may have passed; nothing was applied. Send it "
                      "again later",
-                     lost / 1ms);
+                     lost / 1ms, KeywordOf(kind));
   }
   // Before the write has its timestamp, since this thread may be held up at any point.
-  if (!open_deadline_ || deadline < *open_deadline_) {
-    open_deadline_ = deadline;
+  if (const auto [first, is_new] = open_deadlines_.try_emplace(kind, deadline);
+      is_new || deadline < first->second) {
+    first->second = deadline;
     // A client may name any deadline, and a far one would overflow an Instant.
     const Instant read_at = Now();
-    handlers_.on_deadline(now, read_at + (std::min(deadline, now + 24h) - clock_.Read().ts));
+    handlers_.on_deadline(now, read_at + (std::min(deadline, now + 24h) - clock_.Read().ts), kind);
   }
   return kOk;
 }
@@ -314,7 +324,7 @@ void Sequencer::Seal() {
   INVARIANT(CanFollow(batch, closed_before), "a leader writes only a batch that nodes will apply");
   const size_t state_bytes = batch.state ? EncodedSize(*batch.state) : 0;
   const Bytes encoded = batches_.Seal(began, closed_at);
-  open_deadline_.reset();
+  open_deadlines_.clear();
   if (sealed_last_) {
     handlers_.on_handover();
     writer_.HandOver(encoded, successor_.value(), state_bytes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -39,11 +40,14 @@ class Sequencer {
     std::function<bool()> takes_leases;
     // Whether the monotonic clock may lately have missed a freeze.
     std::function<bool()> may_have_thawed;
-    // Says whether any write with a deadline has arrived, and is not yet judged.
-    std::function<void(bool)> on_deadlines_wait;
+    // Whether a panel sits, and a look by it, as for Admission.
+    std::function<bool()> has_deputies;
+    std::function<Task<Status>()> ask_deputies;
+    // Says whether any write with a NOTAFTER has arrived, and is not yet judged.
+    std::function<void(bool)> on_not_afters_wait;
     // A write is about to get a timestamp above `after`, and its deadline passes at `due`. Not
-    // called if an earlier write of the batch is due as soon.
-    std::function<void(Timestamp after, Instant due)> on_deadline;
+    // called if an earlier write of the batch has that kind of deadline, and is due as soon.
+    std::function<void(Timestamp after, Instant due, DeadlineKind)> on_deadline;
   };
 
   // The newest View must have applied the start just before `first`. `pace` is what the election
@@ -81,6 +85,7 @@ class Sequencer {
 
  private:
   void Wake() { wake_.Notify(); }
+  Admission::Witness WitnessFor(Deadline deadline) const;
   // Decides a command of pins, settings, checkpoints or the lead. These wait behind no commit.
   Verdict DecideOther(const Proposal& proposal);
   Result<Receipt> Administer(const Command& command);
@@ -123,7 +128,8 @@ class Sequencer {
   BatchBuilder batches_;
   CutPolicy cuts_{state_, tuning_.generation_bytes};
 
-  std::optional<Timestamp> open_deadline_;  // The first to pass, in the open batch.
+  // The first of each kind to pass, in the open batch.
+  std::map<DeadlineKind, Timestamp> open_deadlines_;
   Instant vouched_at_ = kLongAgo;
   Instant warned_at_ = kLongAgo;
   int64_t nodes_ = 1;

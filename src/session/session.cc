@@ -132,16 +132,16 @@ Task<Result<CheckpointId>> Session::Checkpoint() {
                   "this node saw no new checkpoint; the leader's log says why"};
 }
 
-Task<Status> Session::Upgrade(FormatNumber format, NotAfter not_after) {
-  const RaiseFormat raise{.format = format, .not_after = not_after};
+Task<Status> Session::Upgrade(FormatNumber format, Deadline deadline) {
+  const RaiseFormat raise = WithDeadline(RaiseFormat{format}, deadline);
   CO_RETURN_IF_ERROR(co_await AskSettledLeader(writes_, raise));
   co_return kOk;
 }
 
-Task<Status> Session::StepDown(std::string successor, NotAfter not_after) {
+Task<Status> Session::StepDown(std::string successor, Deadline deadline) {
   co_await writes_.Drain();
   const Leadership before = *gateway_.TakeView()->leadership;
-  const HandOver handover{.successor = successor, .not_after = not_after};
+  const HandOver handover = WithDeadline(HandOver{successor}, deadline);
   CO_ASSIGN_OR_RETURN(const Receipt receipt, co_await AskSettledLeader(writes_, handover));
   // The receipt has the epoch that is ending, or zero if the successor leads already.
   if (receipt.number == 0) co_return kOk;

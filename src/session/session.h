@@ -98,10 +98,10 @@ class Session {
   // The id of a published checkpoint that covers every write acknowledged before the call.
   Task<Result<CheckpointId>> Checkpoint();
   // Succeeds once another node leads: `successor`, unless that is empty.
-  Task<Status> StepDown(std::string successor, NotAfter not_after = {});
+  Task<Status> StepDown(std::string successor, Deadline deadline = {});
   // Raises the cluster's format. Fails with kInvalid if it is higher, or a node cannot read this
   // one.
-  Task<Status> Upgrade(FormatNumber format, NotAfter not_after = {});
+  Task<Status> Upgrade(FormatNumber format, Deadline deadline = {});
 
  private:
   Instant arrival() const { return arrived_ ? *arrived_ : Now(); }

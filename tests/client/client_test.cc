@@ -257,7 +257,7 @@ TEST_F(ClientTest, CommitIsResentWithTheSameTokenUntilItIsAnswered) {
   Client client({first.address(), ClosedAddress(), second.address()}, {});
   EXPECT_EQ(*Await(client.Commit({"PUT", "k", "v"})), Timestamp{42});
   const std::string sent = WithoutDeadline(second.requests().at(1));
-  EXPECT_THAT(sent, testing::MatchesRegex("COMMIT TOKEN [0-9a-f]{32} PUT k v NOTAFTER"));
+  EXPECT_THAT(sent, testing::MatchesRegex("COMMIT TOKEN [0-9a-f]{32} PUT k v MAXTS"));
   EXPECT_EQ(WithoutDeadline(first.requests().at(1)), sent);
   EXPECT_EQ(WithoutDeadline(first.requests().at(3)), sent);
 }

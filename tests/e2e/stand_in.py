@@ -21,6 +21,8 @@ class Relay(socketserver.StreamRequestHandler):
             elif words[0] == b"NODES":
                 nodes = b"".join(frame(*node) for node in self.server.nodes)
                 reply = (b"*%d\r\n" % len(self.server.nodes) + nodes).removesuffix(b"\r\n")
+            elif words[0] == b"NOW":
+                reply = b":%d" % self.server.clock()
             elif words == [b"LOGIN"]:
                 reply = b"+challenge"
             elif words[0] == b"LOGIN":

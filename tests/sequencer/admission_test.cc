@@ -29,7 +29,7 @@ TEST(Admission, AsksForEachDateAtOnceThoughTheLastNeededNoWait) {
   const ViewCell views;
   Admission admission(store, views, kMiB, {.on_ready = [] {}});
   for (int i = 0; i < 3; ++i) {
-    executor.PostAt(Now() + i * 1ms, [&] { admission.Add({}, /*needs_date=*/true); });
+    executor.PostAt(Now() + i * 1ms, [&] { admission.Add({}, Admission::Witness::kStore); });
   }
   executor.RunAll();
 }

@@ -255,6 +255,7 @@ Json ScenarioOf(const Results& results) {
           {"reads_per_s", scenario.reads_per_s},
           {"writes_per_s", scenario.writes_per_s},
           {"connections", scenario.connections},
+          {"deadlines", scenario.deadlines},
           {"scans", scenario.scans},
           {"scan_rows", scenario.scan_rows},
           {"scan_length", FormatDuration(scenario.scan_length)},

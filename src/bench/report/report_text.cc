@@ -179,6 +179,7 @@ std::string Setting(const Json& summary) {
   if (const double share = Real(scenario["audit_share"]); share < 1) {
     text += Line("", fmt::format("The final check read {:g}% of the documents.", 100 * share));
   }
+  text += Line("Deadlines", Text(scenario["deadlines"]));
   const Json setting = summary.value("setting", Json::object());
   for (const auto& [key, value] : setting.items()) {
     text += Line(absl::AsciiStrToUpper(key.substr(0, 1)) + key.substr(1), Text(value));

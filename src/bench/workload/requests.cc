@@ -110,7 +110,7 @@ client::Request BeginWrite(Ledger& ledger, Write& write) {
     add_option("IFVERSION", write.ops[0].version);
     add_option("READAT", write.read_at);
   }
-  add_option("NOTAFTER", write.not_after);
+  add_option(write.deadline_word, write.deadline);
   return request;
 }
 

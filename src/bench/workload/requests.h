@@ -35,8 +35,9 @@ struct Op {
 struct Write {
   absl::InlinedVector<Op, 1> ops;
   std::optional<Timestamp> read_at;
-  std::optional<Timestamp> not_after;
-  Timestamp acknowledged;  // Set by BeginWrite.
+  std::optional<Timestamp> deadline;
+  const char* deadline_word = "MAXTS";  // Or NOTAFTER.
+  Timestamp acknowledged;               // Set by BeginWrite.
 };
 
 // Enters the write in the ledger, and gives the request to send. CheckWrite must follow.

@@ -160,7 +160,10 @@ void Traffic::SendRead(Mix& mix, client::Connection& connection, Sent sent) {
 void Traffic::SendWrite(Mix& mix, client::Connection& connection, Sent sent) {
   if (mix.ledger().dataset().documents()) sent.kind = Kind::kDocumentWrite;
   Write write = mix.NextWrite();
-  write.not_after = std::max(clock_, mix.ledger().observations().closed()) + kLatestCommit;
+  if (scenario_.deadlines != "none") {
+    write.deadline = std::max(clock_, mix.ledger().observations().closed()) + kLatestCommit;
+    write.deadline_word = scenario_.deadlines.c_str();
+  }
   const client::Request request = BeginWrite(mix.ledger(), write);
   const absl::InlinedVector<std::string_view, 8> words(request.begin(), request.end());
   uint64_t bytes = 0;

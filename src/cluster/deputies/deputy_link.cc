@@ -1,6 +1,7 @@
 #include "cluster/deputies/deputy_link.h"
 
 #include "base/codec.h"
+#include "base/hooks.h"
 #include "cluster/messages/deputies.h"
 #include "log/deputation.h"
 
@@ -14,6 +15,9 @@ constexpr size_t kMostRequests = 1000;
 constexpr int kMostSilentTicks = 5;
 // To enlist takes a dial and a sync of its disk.
 constexpr int kMostTicksToEnlist = 30;
+// A look at the store brings its date, which shows all but 2.5 s of a freeze. With this much more
+// that is less than kDeadlineSlack.
+constexpr Duration kMostUnseenFreeze = 400ms;
 
 }  // namespace
 
@@ -32,6 +36,11 @@ void DeputyLink::Dial() {
 Future<std::optional<bool>> DeputyLink::Ask(PanelId panel) {
   link_->Send(Encode(ToDeputy(AskToVouch{panel})));
   return requests_.emplace_back(Request{Now()}).answer.future();
+}
+
+void DeputyLink::BeforeLook() {
+  before_look_ = heard_;
+  heard_since_look_ = false;
 }
 
 void DeputyLink::Tick() {
@@ -57,7 +66,9 @@ void DeputyLink::OnMessage(const Bytes& message) {
   if (!answer.ok()) return Break();
   if (seat_ ? requests_.empty() || answer->process != seat_->process : !answer->yes) return Break();
   silent_ticks_ = 0;
-  heard_ = {Now(), answer->age};
+  const Duration lead = answer->age - Elapsed({}, Now());
+  heard_ = {Now(), answer->age,
+            std::exchange(heard_since_look_, true) ? std::max(lead, heard_.lead) : lead};
   if (!seat_) {
     // No record names it yet, so its panel sits only once a later look finds the gate open (D1).
     gate_open_ = before_look_ = heard_;
@@ -65,7 +76,10 @@ void DeputyLink::OnMessage(const Bytes& message) {
     return on_change_();
   }
   late_ = Now() >= late_at();
-  const bool lapsed = heard_.here >= gate_open_.here + kLongestVouching ||
+  const Duration most_lead = answer->age - Elapsed({}, requests_.front().sent_at);
+  const bool was_frozen =
+      most_lead - gate_open_.lead > kMostUnseenFreeze && !PLANTED_BUG("deputys_clock_ignored");
+  const bool lapsed = was_frozen || heard_.here >= gate_open_.here + kLongestVouching ||
                       heard_.there - gate_open_.there >= kLongestVouching;
   requests_.front().answer.Set(lapsed && answer->yes ? std::nullopt : std::optional(answer->yes));
   requests_.pop_front();

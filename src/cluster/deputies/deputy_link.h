@@ -24,10 +24,11 @@ class DeputyLink {
   const std::optional<Panel::Seat>& seat() const { return seat_; }
 
   // Whether it vouches. Unset if the link breaks first, or if the gate was found open too long ago
-  // by either node's clock (D5). Only if it takes_requests().
+  // by either node's clock (D5), or if its clock shows that this machine has been frozen since
+  // then (M1). Only if it takes_requests().
   Future<std::optional<bool>> Ask(PanelId panel);
   // Call the first before a look at the gate begins, and the second if that finds it open.
-  void BeforeLook() { before_look_ = heard_; }
+  void BeforeLook();
   void OnGateOpen() { gate_open_ = before_look_; }
 
   // Call at even intervals. Time is counted in these, so a pause of this process blames nobody.
@@ -53,6 +54,8 @@ class DeputyLink {
   struct Moment {
     Instant here;
     Duration there{};
+    // How far the deputy's clock was ahead of this one, at the least, by the best recent answer.
+    Duration lead{};
   };
 
   void Dial();
@@ -66,6 +69,7 @@ class DeputyLink {
   std::deque<Request> requests_;
   Moment heard_;  // The last answer.
   Moment before_look_;
+  bool heard_since_look_ = false;
   Moment gate_open_;
   bool has_broken_ = false;
   int silent_ticks_ = 0;

@@ -9,10 +9,11 @@
 
 namespace varve {
 
-void DueWrites::Add(Timestamp after, Instant due) {
+void DueWrites::Add(Timestamp after, Instant due, DeadlineKind kind) {
   const Instant now = Now();
   const Duration left = Elapsed(now, due) + kClockTolerance;
-  const Entry entry{after, now, due, Executor::Current().WallTime() + left, DateOf(store_) + left};
+  const Entry entry{after, now, due, Executor::Current().WallTime() + left, DateOf(store_) + left,
+                    kind};
   const std::lock_guard lock(mutex_);
   entries_.push_back(entry);
 }
@@ -33,7 +34,7 @@ bool DueWrites::AllowsUndatedProof() {
   // It would be judged by the date that the store last gave, which may be from before the freeze.
   if (awaiting_verdict_) return false;
   const std::lock_guard lock(mutex_);
-  if (!entries_.empty()) return false;
+  if (std::ranges::count(entries_, DeadlineKind::kNotAfter, &Entry::kind) > 0) return false;
   // Nothing will show that the applied writes were not overdue.
   late_slot_ = applied_slot_;
   applied_.reset();

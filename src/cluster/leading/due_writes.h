@@ -6,11 +6,12 @@
 #include <optional>
 
 #include "cluster/replica/proofs.h"
+#include "proposal/deadline.h"
 #include "store/store.h"
 
 namespace varve {
 
-// The writes with a NOTAFTER that a leader has judged, and not yet applied. Their records may land
+// The writes with a deadline that a leader has judged, and not yet applied. Their records may land
 // at any time, so once a deadline has passed, no read may show that its write is absent (F13).
 // Any thread may call.
 class DueWrites {
@@ -20,12 +21,12 @@ class DueWrites {
   // Whether a write with a NOTAFTER has arrived, and has no verdict yet. Add it before this ends.
   void SetAwaitingVerdict(bool any) { awaiting_verdict_ = any; }
   // A write is about to get a timestamp above `after`, and its deadline passes at `due`.
-  void Add(Timestamp after, Instant due);
+  void Add(Timestamp after, Instant due, DeadlineKind kind);
   // A published View has applied this timestamp, and the record at this slot.
   void OnApplied(Timestamp applied, Slot slot);
 
   // Call as a look begins that may bring no date, on a machine that may have been frozen with its
-  // clock. False if only a look at the store can show whether a deadline has passed.
+  // clock. False if only a look at the store can show whether a NOTAFTER has passed.
   bool AllowsUndatedProof();
   // When the first deadline passes. No lease may last longer.
   Instant first_due() const;
@@ -44,6 +45,7 @@ class DueWrites {
     // The monotonic clock may stop with its machine, so either of these counts too.
     Timestamp due_by_wall;
     Timestamp due_by_store;
+    DeadlineKind kind;
   };
 
   bool IsOverdue(const Entry& entry) const;

@@ -39,7 +39,9 @@ Leader::Leader(NodeContext& node)
                   .name_panel = [this](Slot slot, bool last) { return prover_.OnSend(slot, last); },
                   .takes_leases = [this] { return node_.shared.freezes.counted(); },
                   .may_have_thawed = [this] { return MayHaveThawed(node_.shared.freezes); },
-                  .on_deadlines_wait = [this](bool any) { due_writes_->SetAwaitingVerdict(any); },
+                  .has_deputies = [this] { return prover_.has_deputies(); },
+                  .ask_deputies = [this] { return prover_.AskDeputies(); },
+                  .on_not_afters_wait = [this](bool any) { due_writes_->SetAwaitingVerdict(any); },
                   .on_deadline = std::bind_front(&Leader::OnDeadline, this)}),
       collector_({*node.shared.environment.storage.store, node.shared.environment.storage.cluster,
                   node.roots, node.replica.tailer().gate()},
@@ -96,8 +98,8 @@ void Leader::Vouch(const Confirmation& confirmation, ClusterTime closed, Instant
   }
 }
 
-void Leader::OnDeadline(Timestamp after, Instant due) {
-  due_writes_->Add(after, due);
+void Leader::OnDeadline(Timestamp after, Instant due, DeadlineKind kind) {
+  due_writes_->Add(after, due, kind);
   if (const Freshness::Promise lease = node_.replica.view().freshness.promise; due < lease.until) {
     node_.replica.SetPromise({lease.since, due});
     node_.replica.Publish();

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/async.h"
+#include "base/limits.h"
 #include "cluster/context/context.h"
 #include "cluster/leading/due_writes.h"
 #include "cluster/leading/gate.h"
@@ -19,6 +20,10 @@ class Prover {
 
   // As LookAtGate. Only the store confirms a record, since a takeover tells the deputies nothing.
   Task<Status> Look() { return ProveBy(&Gate::LookInStore); }
+
+  // Whether a panel sits, and a look that it may answer in the store's place.
+  bool has_deputies() const { return gate_->deputies().sitting(); }
+  Task<Status> AskDeputies() { return Within(Now() + kRequestTimeout, gate_->Look()); }
 
   // What a reply to a follower may vouch for.
   Instant SettledUntil(Instant now) const;

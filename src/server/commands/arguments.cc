@@ -131,22 +131,30 @@ Error Arguments::Unexpected() const {
   return Invalid("syntax error at {}", Quoted(request_[next_]));
 }
 
+Result<Deadline> Arguments::TakeDeadline() {
+  for (const DeadlineKind kind : {DeadlineKind::kNotAfter, DeadlineKind::kMaxTs}) {
+    if (!Take(KeywordOf(kind))) continue;
+    ASSIGN_OR_RETURN(const Timestamp ts, Stamp());
+    return Deadline{ts, kind};
+  }
+  return Deadline{};
+}
+
 Result<Ending> ParseEnding(const Request& request, size_t least, size_t most) {
-  Ending ending{request.size(), request.not_after()};
-  if (Arguments last(request, ending.words - 2);
-      ending.words >= least + 2 && last.Take("notafter")) {
-    ASSIGN_OR_RETURN(const Timestamp own, last.Stamp());
-    ending.not_after = Earlier(ending.not_after, own);
-    ending.words -= 2;
+  Ending ending{request.size(), request.deadline()};
+  if (ending.words >= least + 2) {
+    ASSIGN_OR_RETURN(const Deadline own, Arguments(request, ending.words - 2).TakeDeadline());
+    ending.deadline = Stricter(ending.deadline, own);
+    if (own.ts) ending.words -= 2;
   }
   if (ending.words > most) return WrongArity(absl::AsciiStrToLower(std::string(request[0])));
   return ending;
 }
 
 void UnwrapDeadline(Request& request) {
-  if (request.not_after() || !IsWord(request[0], "withdeadline")) return;
+  if (request.deadline().ts || !IsWord(request[0], "withdeadline")) return;
   const Result<Ending> ending = ParseEnding(request, 2, request.size());
-  if (const NotAfter ts = ending.ok() ? ending->not_after : std::nullopt) request.Unwrap(*ts);
+  if (ending.ok() && ending->deadline.ts) request.Unwrap(ending->deadline);
 }
 
 Result<RangeQuery> ParseRange(const Request& request, bool paged) {

@@ -45,6 +45,8 @@ class Arguments {
   Result<Timestamp> Stamp();
   // A number of rows, from 1 to kMaxPageRows.
   Result<size_t> Limit();
+  // Steps over `NOTAFTER ts` or `MAXTS ts`. If neither is next, the deadline has no timestamp.
+  Result<Deadline> TakeDeadline();
 
   // Says that the next argument does not belong there.
   Error Unexpected() const;
@@ -54,14 +56,15 @@ class Arguments {
   size_t next_;
 };
 
-// The `NOTAFTER ts` that may end a request, after its `least` words.
+// The `NOTAFTER ts` or `MAXTS ts` that may end a request, after its `least` words.
 struct Ending {
   size_t words = 0;  // Before it.
-  NotAfter not_after;
+  Deadline deadline;
 };
 // Fails if over `most` words come before it. Without one, the request's deadline counts.
 Result<Ending> ParseEnding(const Request& request, size_t least, size_t most);
-// Unwraps `WITHDEADLINE command [argument ...] NOTAFTER ts`, and leaves any other request alone.
+// Unwraps `WITHDEADLINE command [argument ...] NOTAFTER|MAXTS ts`, and leaves any other request
+// alone.
 void UnwrapDeadline(Request& request);
 
 // RANGE's options from the third word on. Without `paged`, only its bounds.

@@ -109,10 +109,11 @@ Result<const CommandSpec*> Interpreter::Admit(const Request& request, IsStale is
   if (request.oversized()) return Oversized();
   if (request.skipped()) return client_.service.memory.Refusal();
   if (IsWord(request[0], "withdeadline")) {
-    return Invalid("WITHDEADLINE takes another command, and then NOTAFTER and a timestamp");
+    return Invalid(
+        "WITHDEADLINE takes another command, and then MAXTS or NOTAFTER and a timestamp");
   }
   ASSIGN_OR_RETURN(const CommandSpec* spec, Recognize(request));
-  if (request.not_after() && (client_.multi || spec->Has(kSkipsQueue))) {
+  if (request.deadline().ts && (client_.multi || spec->Has(kSkipsQueue))) {
     return Invalid("a transaction takes no deadline: use COMMIT");
   }
   if (client_.wants_other_database && spec->uses_data()) {
@@ -251,10 +252,7 @@ void Interpreter::BeginWrite(const CommandSpec& spec, Request& request) {
   Result<Write> write = std::get<Planner>(spec.handler)(request);
   if (write.ok()) {
     Commit& commit = write->commit;
-    // Only a token has any use for the later of two deadlines.
-    NotAfter& deadline =
-        commit.not_after && !commit.token.empty() ? commit.copy_not_after : commit.not_after;
-    deadline = Earlier(deadline, request.not_after());
+    AddDeadline(commit, request.deadline());
     AddWrite(spec, request, std::move(commit), write->answer, request.bytes());
   } else {
     AddWrite(spec, request, write.error(), Answer::kTimestamp, request.bytes());

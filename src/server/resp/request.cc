@@ -44,10 +44,10 @@ void Request::Skip(bool oversized) {
   oversized_ = oversized;
 }
 
-void Request::Unwrap(Timestamp not_after) {
+void Request::Unwrap(Deadline deadline) {
   spans_.resize(size() - 2);
   spans_.erase(spans_.begin());
-  not_after_ = not_after;
+  deadline_ = deadline;
 }
 
 void Request::Clear() {
@@ -60,7 +60,7 @@ void Request::Clear() {
   shared_.resize(0);
   own_.clear();
   bytes_ = 0;
-  not_after_.reset();
+  deadline_ = {};
   skipped_ = oversized_ = false;
 }
 

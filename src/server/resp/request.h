@@ -12,7 +12,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/bytes.h"
-#include "base/types.h"
+#include "proposal/deadline.h"
 
 namespace varve::resp {
 
@@ -30,14 +30,14 @@ class Request {
   bool skipped() const { return skipped_; }
   bool oversized() const { return oversized_; }
   // The deadline that it came wrapped in.
-  std::optional<Timestamp> not_after() const { return not_after_; }
+  Deadline deadline() const { return deadline_; }
 
   // Starts an argument, which calls to Append then fill.
   void Begin(size_t size);
   void Append(std::string_view part);
   void Skip(bool oversized);
-  // Leaves only the words inside `WITHDEADLINE ... NOTAFTER ts`.
-  void Unwrap(Timestamp not_after);
+  // Leaves only the words inside `WITHDEADLINE ...`, and before its deadline.
+  void Unwrap(Deadline deadline);
   void Clear();
 
  private:
@@ -54,7 +54,7 @@ class Request {
   absl::InlinedVector<char, 64> shared_;
   std::vector<std::shared_ptr<std::string>> own_;
   size_t bytes_ = 0;
-  std::optional<Timestamp> not_after_;
+  Deadline deadline_;
   bool skipped_ = false;
   bool oversized_ = false;
 };

@@ -30,7 +30,7 @@ def test_every_size_across_a_boundary_is_sent_whole(boundary):
             halves = [b"PUT", b"a", value[::2], b"PUT", b"b", value[1::2]]
             for meant in ([b"COMMIT", *halves], [b"PUT", b"k", value]):
                 *words, _, option, deadline = node.copies.pop()
-                assert (words, option) == ([*meant, b"TOKEN"], b"NOTAFTER")
+                assert (words, option) == ([*meant, b"TOKEN"], b"MAXTS")
                 assert deadline.isdigit()
 
 

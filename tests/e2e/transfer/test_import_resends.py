@@ -40,7 +40,7 @@ class Conversation(socketserver.StreamRequestHandler):
                 now = (1000 + STOP * node.woken.is_set()) * 10**6
                 info = b"varve_cluster_id:0a\r\nvarve_applied_ts:%d" % now
                 self.wfile.write(b"$%d\r\n%s\r\n" % (len(info), info))
-            node.deadlines.append(int(words[words.index(b"NOTAFTER") + 1]) / 1e6)
+            node.deadlines.append(int(words[words.index(b"MAXTS") + 1]) / 1e6)
             node.committed.set()
 
 

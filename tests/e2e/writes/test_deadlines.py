@@ -273,7 +273,7 @@ def test_a_tools_deadlines_are_on_the_clusters_clock(node, key, tmp_path, wall_e
         rows = tmp_path / "rows.jsonl"
         rows.write_text(f'{{"key":"{key.decode()}","value":"v"}}\n')
         subprocess.run([*clock.prefix, BINARY, "import", f"--node={address}", rows], check=True)
-    deadline = int(sent.rpartition(b"NOTAFTER")[2].split()[1])
+    deadline = int(sent.rpartition(b"MAXTS")[2].split()[1])
     [[_, version]] = node.call("GETAT", "LATEST", key)[1]
     assert version <= deadline < version + 60 * SECOND
 

@@ -65,7 +65,7 @@ def test_execute_gives_up_only_once_its_deadline_has_passed(words):
         with varve.connect(relay.address) as db, pytest.raises(varve.UnknownOutcomeError):
             db.execute(*words)
         [[first, *_, option, deadline]] = relay.copies
-        assert (first, option) == (b"WITHDEADLINE", b"NOTAFTER")
+        assert (first, option) == (b"WITHDEADLINE", b"MAXTS")
         assert 0 < int(deadline) < relay.clock()
 
 
@@ -83,7 +83,7 @@ def test_execute_never_goes_without_its_deadline():
         relay.script = lambda _: b'-ERR unknown command "WITHDEADLINE"'
         with varve.connect(relay.address) as db, pytest.raises(varve.InvalidRequestError):
             db.execute("SET", "k", "v")
-    assert [copy[-2] for copy in relay.copies] == [b"NOTAFTER"]
+    assert [copy[-2] for copy in relay.copies] == [b"MAXTS"]
 
 
 def test_a_callers_own_deadline_does_not_outlast_the_call(shared_cluster, connect, key):

@@ -1,4 +1,4 @@
-// Once a write's NOTAFTER has passed for its client, no read shows it absent and is then proved
+// Once a write's deadline has passed for its client, no read shows it absent and is then proved
 // wrong.
 #include <gtest/gtest-spi.h>
 
@@ -15,6 +15,7 @@ struct Kind {
   uint32_t deputies = 0;
   bool trust_clock = false;
   bool host_clock = false;
+  DeadlineKind deadline = DeadlineKind::kNotAfter;
 };
 
 class LateLanding : public testing::TestWithParam<Kind> {
@@ -35,7 +36,7 @@ class LateLanding : public testing::TestWithParam<Kind> {
 
   Commit Booking(Duration left) {
     Commit commit = Write(OpKind::kPut, "k", "booked");
-    commit.not_after = cluster_.Put("other", "v") + left;
+    AddDeadline(commit, {cluster_.Put("other", "v") + left, GetParam().deadline});
     return commit;
   }
 
@@ -156,7 +157,10 @@ TEST_P(LateLanding, IsNotJudgedByADateFromBeforeAReadThatLackedIt) {
     node.process().StepWallClock(-1s - kDeadlineSlack);
     node.Thaw();
   }
-  const std::string seen = leader_.Get("k");
+  // After such a freeze only its timestamp settles a MAXTS that deputies have dated.
+  const bool by_timestamp = GetParam().deadline == DeadlineKind::kMaxTs && GetParam().deputies > 0;
+  const std::string seen =
+      leader_.Get("k", by_timestamp ? When::At(*booking.not_after) : When::Latest());
   date.Release();
   EXPECT_EQ(seen, write.get().ok() ? "booked" : "old");
 }
@@ -177,7 +181,7 @@ TEST_P(LateLanding, IsRefusedThoughTheFreezeHasMadeFastClocksRight) {
 
 TEST_P(LateLanding, OfASettingIsRefusedAfterAFreezeToo) {
   const auto shorten = [this] {
-    return Configure{.changes = {{"retention", 20s}}, .not_after = Booking(1s).not_after};
+    return WithDeadline(Configure{{{"retention", 20s}}}, DeadlineOf(Booking(1s)));
   };
   const Configure held = shorten();
   Freeze();
@@ -191,7 +195,7 @@ TEST_P(LateLanding, OfASettingIsRefusedAfterAFreezeToo) {
 }
 
 TEST_P(LateLanding, OfASettingHoldsUpLatestReadsToo) {
-  const Configure change{.changes = {{"retention", 20s}}, .not_after = Booking(1s).not_after};
+  const Configure change = WithDeadline(Configure{{{"retention", 20s}}}, DeadlineOf(Booking(1s)));
   const SimStore::Trap stall(cluster_.store(), Creates("log/", leader_), Fate::kFail);
   auto verdict = leader_.SubmitAsync(change);
   cluster_.RunFor(1s);
@@ -205,6 +209,7 @@ TEST_P(LateLanding, StarvesNoReadThoughEveryWriteIsOverdue) {
   for (int i = 0; i < 300; ++i, cluster_.RunFor(20ms)) {
     Commit commit = Write(OpKind::kPut, "other", "v");
     commit.not_after = leader_.view()->EstimateTime(leader_.process().Now()).ts + 250ms;
+    commit.deadline_kind = GetParam().deadline;
     writes.push_back(leader_.SubmitAsync(commit));
     reads.push_back(cluster_.nodes()[i % 3].GetAsync("k"));
   }
@@ -386,7 +391,12 @@ TEST_F(SlowReplies, AreToldFromAClockThatIsSetBack) {
 INSTANTIATE_TEST_SUITE_P(ProofBy, LateLanding,
                          testing::Values(Kind{"Store"}, Kind{.name = "Deputies", .deputies = 2},
                                          Kind{.name = "TrustedClock", .trust_clock = true},
-                                         Kind{.name = "HostClock", .host_clock = true}),
+                                         Kind{.name = "HostClock", .host_clock = true},
+                                         Kind{.name = "StoreForMaxTs",
+                                              .deadline = DeadlineKind::kMaxTs},
+                                         Kind{.name = "DeputiesForMaxTs",
+                                              .deputies = 2,
+                                              .deadline = DeadlineKind::kMaxTs}),
                          testing::PrintToStringParamName());
 
 }  // namespace

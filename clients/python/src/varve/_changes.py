@@ -7,6 +7,7 @@ from typing import Any
 from . import errors
 from ._attempts import Attempts
 from ._deadlines import Deadlines
+from ._doubts import Doubts
 from ._router import Router
 from ._signals import own
 from .values import Word
@@ -53,10 +54,10 @@ def change(
 class TimedChange:
     """One call's copies, each with a deadline, so that none takes effect after `guard` ends."""
 
-    def __init__(self, router: Router, patience: float) -> None:
+    def __init__(self, router: Router, patience: float, doubts: Doubts) -> None:
         self._router = router
         self._patience = patience
-        self._deadlines = Deadlines()
+        self._deadlines = Deadlines(doubts)
         self.guard = self._deadlines.guard
 
     def send(
@@ -64,7 +65,7 @@ class TimedChange:
     ) -> Any:
         """If it is `repeatable` and succeeds, an earlier copy may still be on its way.
 
-        A command that may not end in NOTAFTER must be `wrapped`.
+        A command that may not end in a deadline must be `wrapped`.
         """
         timed_words = (_WRAPPER, *words) if wrapped else words
         attempts = Attempts(self._patience, repeatable=repeatable, deadlines=self._deadlines)

@@ -37,6 +37,7 @@ class Access:
     tls: bool
     tls_ca: str | None
     timeout: float
+    strict_deadlines: bool = False
 
 
 class Connection(redis.Connection):
@@ -44,6 +45,7 @@ class Connection(redis.Connection):
 
     _sock: socket.socket
     node_name: str | None = None
+    deadline_word = "NOTAFTER"  # Or MAXTS.
     accepted = False  # By whatever listens at its address.
 
     def __init__(

@@ -1,14 +1,17 @@
-"""Gives each copy of a write a NOTAFTER, so that one which is held up on its way is harmless."""
+"""Gives each copy of a write a deadline, so that one which is held up on its way is harmless."""
 
 import contextlib
 import time
 from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
 from ._link import DOUBTFUL, Limit, Link
 from ._signals import own
 from .errors import LateError, UnknownOutcomeError, VarveError
 from .values import Word
+
+if TYPE_CHECKING:
+    from ._doubts import Doubts
 
 # A token outlives its write's deadline by more than this.
 _MOST_SPREAD_MICROSECONDS = 200_000_000
@@ -25,12 +28,15 @@ _Result = TypeVar("_Result")
 class _Copy(NamedTuple):
     deadline: int
     passed_by: float  # On the monotonic clock.
+    strict: bool  # The deadline is a NOTAFTER, which time alone settles.
 
 
 class Deadlines:
     """Those of one write. A copy's deadline passes by the end of the wait for its reply."""
 
-    def __init__(self) -> None:
+    def __init__(self, doubts: "Doubts") -> None:
+        self._doubts = doubts
+        self._settled = False
         self._in_doubt: list[_Copy] = []
 
     def exchange(
@@ -46,7 +52,9 @@ class Deadlines:
             seconds = max(seconds, _SHORTEST_SECONDS)
             deadline = self._fit(link.clock.reached_in(seconds))
             if deadline:
-                self._in_doubt.append(_Copy(deadline, time.monotonic() + seconds))
+                strict = connection.deadline_word == "NOTAFTER"
+                self._in_doubt.append(_Copy(deadline, time.monotonic() + seconds, strict))
+                self._settled = False
             return deadline
 
         try:
@@ -72,6 +80,7 @@ class Deadlines:
                 return call()
             except own(VarveError) as error:
                 self.outwait()
+                self._explain(error)
                 verdict = error
                 raise
         except BaseException as error:
@@ -79,7 +88,9 @@ class Deadlines:
                 raise
             self.outwait()
             if isinstance(error, VarveError):
-                raise UnknownOutcomeError(f"a signal handler ended the call: {error}") from error
+                unknown = UnknownOutcomeError(f"a signal handler ended the call: {error}")
+                self._explain(unknown)
+                raise unknown from error
             raise
 
     def settle(self) -> None:
@@ -87,15 +98,27 @@ class Deadlines:
         self._in_doubt.clear()
 
     def outwait(self) -> None:
-        """Returns once a LATEST read settles whether any copy has committed."""
-        while seconds := self.seconds_in_doubt():
-            with contextlib.suppress(VarveError):  # A handler's would pass for the verdict.
-                time.sleep(seconds)
+        """Returns once the client's next LATEST read settles whether any copy has committed."""
+        last = max((copy.deadline for copy in self._in_doubt if not copy.strict), default=0)
+        try:
+            while seconds := self.seconds_in_doubt():
+                with contextlib.suppress(VarveError):  # A handler's would pass for the verdict.
+                    time.sleep(seconds)
+            with contextlib.suppress(VarveError):
+                self._settled = self._settled or not last or self._doubts.has_passed(last)
+        finally:
+            if last and not self._settled:
+                self._doubts.add(last)
 
     def seconds_in_doubt(self) -> float:
         """How much longer a copy that got no verdict may commit."""
         now = time.monotonic()
         return max([0, *(copy.passed_by + _SLACK_SECONDS - now for copy in self._in_doubt)])
+
+    def _explain(self, error: VarveError) -> None:
+        if isinstance(error, UnknownOutcomeError):
+            error.settled = self._settled
+            error.deadline = max((copy.deadline for copy in self._in_doubt), default=None)
 
     def _fit(self, deadline: int) -> int:
         """Whichever copy commits, its token must outlive the deadlines of all the others."""

@@ -247,6 +247,9 @@ class Link:
         info = parse_info(connection.read_response())
         self._identity.check(self.address, info)
         connection.node_name = info.get("varve_name")
+        # A rolling upgrade may have left a node of the release before MAXTS.
+        strict = self._access.strict_deadlines or info.get("varve_version") == "0.4.0"
+        connection.deadline_word = "NOTAFTER" if strict else "MAXTS"
         self.clock.read(info)
 
     def _check_alive(self, name: str | None, seconds: float) -> bool:

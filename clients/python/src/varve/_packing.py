@@ -6,7 +6,7 @@ from typing import Any
 from ._connection import SLICE_BYTES
 from .values import Word
 
-Deadline = Callable[[], int]  # Gives a write's NOTAFTER.
+Deadline = Callable[[], int]  # Gives a write's NOTAFTER or MAXTS.
 
 
 def pack(
@@ -17,7 +17,8 @@ def pack(
         yield from _in_slices(connection.pack_command(*words))
         return
     # redis-py packs only whole requests, and this one lacks its last word.
-    known = [_bulk(bytes(connection.encoder.encode(word))) for word in (*words, "NOTAFTER")]
+    words = (*words, connection.deadline_word)
+    known = [_bulk(bytes(connection.encoder.encode(word))) for word in words]
     *slices, last = _in_slices([b"".join([b"*%d\r\n" % (len(known) + 1), *known])])
     if slices:
         yield from slices

@@ -11,7 +11,7 @@ from ._attempts import Attempts
 from ._connection import Access
 from ._link import DOUBTFUL, Identity, Limit, Link, NoReplyError, is_own
 from ._signals import own
-from .values import Word, parse_nodes
+from .values import Word, parse_info, parse_nodes
 
 # A read may wait 40 s for memory, and then take 0.5 s for each of 256 MiB.
 LONGEST_READ_SECONDS = 40 + 128
@@ -171,6 +171,22 @@ class Router:
         finally:
             for connection in unread:
                 connection.disconnect()
+
+    def has_applied(self, ts: int, attempts: Attempts) -> bool:
+        """Whether any node has. Each is asked at most once, which needs no leader and no store."""
+        links = dict.fromkeys([self._current, *self._links.copy().values()])
+        for link in links:
+            if self._closed or attempts.over():
+                break
+            seconds = max(attempts.seconds_left() / len(links), _LEAST_GREETING_SECONDS)
+            limit = Attempts(seconds).seconds_left
+            try:
+                info = parse_info(link.exchange(link.open(0, seconds), ["INFO"], limit))
+            except own(errors.VarveError):
+                continue
+            if int(info.get("varve_applied_ts", 0)) >= ts:
+                return True
+        return False
 
     def twin(self) -> "Router":
         """Another way to the same cluster, which stays open when this one is closed."""

@@ -9,6 +9,7 @@ from typing import Any
 from . import errors
 from ._attempts import Attempts
 from ._changes import TimedChange, change
+from ._doubts import Doubts
 from ._high_water import HighWater
 from ._router import LONGEST_READ_SECONDS, Router
 from ._signals import own
@@ -27,6 +28,7 @@ class Session:
 
     def __init__(self, router: Router, patience: float) -> None:
         self.seen = HighWater()
+        self.doubts = Doubts(router, patience)
         self._router = router
         self._patience = patience
 
@@ -42,6 +44,7 @@ class Session:
         return self._router.call(words, Attempts(self._patience), busy_seconds=busy_seconds)
 
     def now(self) -> int:
+        self.doubts.outwait()
         return self.seen.reach(int(self.call("NOW")))
 
     def send_ahead(
@@ -51,7 +54,7 @@ class Session:
 
     def read(self, command: Word, when: Word, *words: Word, slow: bool = False) -> Any:
         """For a command whose reply begins with the timestamp that it was read at."""
-        least = self.seen.least(when, self.now)
+        least = self._least(when)
         reply = self.call(command, when, *words, slow=slow)
         if reply[0] < least:
             reply = self.call(command, least, *words, slow=slow)
@@ -65,11 +68,13 @@ class Session:
 
     def timed(self, call: Callable[[TimedChange], Any]) -> Any:
         """Runs the whole of a call that changes the cluster with no token."""
-        timed = TimedChange(self._router, self._patience)
+        self.doubts.outwait()
+        timed = TimedChange(self._router, self._patience, self.doubts)
         return timed.guard(functools.partial(call, timed))
 
     def write(self, words: list[Word], token: Data | None) -> int:
-        return write(self._router, words, token, self._patience, self.seen)
+        self.doubts.outwait()
+        return write(self._router, words, token, self._patience, self.seen, self.doubts)
 
     def get_many(self, keys: Iterable[Data], at: When) -> list[Row | None]:
         if isinstance(keys, str | bytes):
@@ -85,7 +90,7 @@ class Session:
         send: Callable[..., Any] = self.call
         if timed:
             send = timed.send
-        least = self.seen.least(when_word(at), self.now)
+        least = self._least(when_word(at))
         pin_id, ts = send("PIN", when_word(at), seconds, "TOKEN", secrets.token_hex(16))
         if timed:
             timed.outwait_renewing(pin_id, seconds)
@@ -108,3 +113,9 @@ class Session:
 
     def unpin(self, pin_id: int) -> None:
         self.change(["UNPIN", pin_id], repeatable=True)
+
+    def _least(self, when: Word) -> int:
+        """The oldest timestamp that will do. A read that names its own waits for no write."""
+        if not isinstance(when, int):
+            self.doubts.outwait()
+        return self.seen.least(when, self.now)

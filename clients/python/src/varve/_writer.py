@@ -5,6 +5,7 @@ import secrets
 from . import errors
 from ._attempts import Attempts
 from ._deadlines import Deadlines
+from ._doubts import Doubts
 from ._high_water import HighWater
 from ._router import Router
 from ._signals import own
@@ -22,10 +23,15 @@ _SECONDS_PER_MIB = 40 / 64
 
 
 def write(
-    router: Router, words: list[Word], token: Data | None, patience: float, seen: HighWater
+    router: Router,
+    words: list[Word],
+    token: Data | None,
+    patience: float,
+    seen: HighWater,
+    doubts: Doubts,
 ) -> int:
-    """The commit timestamp. Whatever it raises, no copy lands after a later LATEST read."""
-    deadlines = Deadlines()
+    """The commit timestamp. Whatever it raises, no copy lands after this client's next read."""
+    deadlines = Deadlines(doubts)
     own_token = token is None
     used = secrets.token_hex(16) if token is None else token
 

@@ -48,12 +48,16 @@ def connect(
     tls_ca: str | os.PathLike[str] | None = None,
     timeout: float = 6,
     patience: float = 30,
+    strict_deadlines: bool = False,
 ) -> "Client":
     """Connects to the first of `nodes` that answers, and learns the rest of the cluster from it.
 
     `nodes` are HOST:PORT, in a list or with commas. `tls_ca` is a PEM file of the only
     authorities to trust, and implies `tls`. A node that is silent for `timeout` seconds is given
     up. A request is tried again, on one node after another, for `patience` seconds.
+
+    With `strict_deadlines`, writes carry NOTAFTER in the place of MAXTS. A write that is given up
+    is then always settled, but every client's fresh reads wait for the store while one is out.
     """
     addresses = nodes.replace(",", " ").split() if isinstance(nodes, str) else nodes
     if not addresses:
@@ -61,7 +65,8 @@ def connect(
     if tls_ca == "":
         raise ValueError("tls_ca is empty: give a PEM file, or None")
     authority = None if tls_ca is None else str(Path(tls_ca).absolute())
-    router = Router(addresses, Access(password, tls or tls_ca is not None, authority, timeout))
+    secure = tls or tls_ca is not None
+    router = Router(addresses, Access(password, secure, authority, timeout, strict_deadlines))
     router.start()
     return Client(router, patience)
 
@@ -115,6 +120,7 @@ class Client:
 
     def history(self, key: Data, limit: int | None = None) -> list[Change]:
         """Newest first, back to the horizon."""
+        self._session.doubts.outwait()
         changes = [
             Change(*item) for item in self._session.call("HISTORY", key, *option_words(LIMIT=limit))
         ]
@@ -187,6 +193,7 @@ class Client:
         self._session.timed(lambda timed: timed.send("UNPIN", pin_id))
 
     def pins(self) -> list[Pin]:
+        self._session.doubts.outwait()
         return [Pin(*item) for item in self._session.call("PINS")]
 
     def checkpoint(self) -> int:
@@ -206,6 +213,7 @@ class Client:
         return parse_info(self._session.call("INFO"))
 
     def config_get(self, pattern: str = "*") -> dict[str, str]:
+        self._session.doubts.outwait()
         reply = self._session.call("CONFIG", "GET", pattern)
         in_resp3 = isinstance(reply, dict)
         pairs = reply.items() if in_resp3 else zip(reply[::2], reply[1::2], strict=True)
@@ -240,6 +248,7 @@ class Client:
 
         if is_change(name, words[1:]):
             return self._session.timed(send)
+        self._session.doubts.outwait()
         return told(
             self._session.change(words, repeatable=False, busy_seconds=LONGEST_READ_SECONDS)
         )

@@ -58,10 +58,16 @@ class OverloadedError(VarveError):
 
 
 class UnknownOutcomeError(VarveError):
-    """The write may have committed. Within 60 s, it can be sent again with `token`."""
+    """The write may have committed. Within 60 s, it can be sent again with `token`.
+
+    If it is `settled`, any LATEST read shows its fate. A read at or after the timestamp `deadline`
+    always does, and so does the client's own next read.
+    """
 
     word = "UNKNOWN"
     token: str | bytes | None = None
+    settled = False
+    deadline: int | None = None
 
 
 class UnavailableError(VarveError):

@@ -57,7 +57,7 @@ Task<Status> RunPin(Call call) {
   if (when != When::Latest() && when != When::Recent()) {
     CO_ASSIGN_OR_RETURN(ts, co_await session.Resolve(when));
   }
-  const AddPin pin{.ts = ts, .lifetime = lifetime, .id = id, .not_after = ending.not_after};
+  const AddPin pin = WithDeadline(AddPin{ts, lifetime, id}, ending.deadline);
   CO_ASSIGN_OR_RETURN(const Receipt receipt, co_await SubmitBy(deadline, session, pin));
   call.reply.Array(2);
   call.reply.Integer(receipt.number);
@@ -69,14 +69,13 @@ Task<Status> RunRepin(Call call) {
   CO_ASSIGN_OR_RETURN(const int64_t id, ParseNumber(call.request[1]));
   CO_ASSIGN_OR_RETURN(const Duration lifetime, ParseLifetime(call.request[2]));
   CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 3, 3));
-  co_return co_await SubmitForOk(
-      call, RenewPin{.id = id, .lifetime = lifetime, .not_after = ending.not_after});
+  co_return co_await SubmitForOk(call, WithDeadline(RenewPin{id, lifetime}, ending.deadline));
 }
 
 Task<Status> RunUnpin(Call call) {
   CO_ASSIGN_OR_RETURN(const int64_t id, ParseNumber(call.request[1]));
   CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 2, 2));
-  co_return co_await SubmitForOk(call, RemovePin{.id = id, .not_after = ending.not_after});
+  co_return co_await SubmitForOk(call, WithDeadline(RemovePin{id}, ending.deadline));
 }
 
 Task<Status> RunPins(Call call) {
@@ -104,7 +103,7 @@ Task<Status> RunStepDown(Call call) {
     CO_RETURN_IF_ERROR(ValidateNodeName(call.request[1]));
     successor = call.request[1];
   }
-  CO_RETURN_IF_ERROR(co_await call.client.session.StepDown(std::move(successor), ending.not_after));
+  CO_RETURN_IF_ERROR(co_await call.client.session.StepDown(std::move(successor), ending.deadline));
   call.reply.Ok();
   co_return kOk;
 }
@@ -116,7 +115,7 @@ Task<Status> RunUpgrade(Call call) {
   }
   CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 2, 2));
   CO_RETURN_IF_ERROR(
-      co_await call.client.session.Upgrade(static_cast<FormatNumber>(format), ending.not_after));
+      co_await call.client.session.Upgrade(static_cast<FormatNumber>(format), ending.deadline));
   call.reply.Ok();
   co_return kOk;
 }
@@ -172,7 +171,7 @@ Result<Configure> ParseChanges(const Request& request) {
       ending.words > 2 + 2 * (kSettingSpecs.size() + 1)) {
     return WrongArity("config|set");
   }
-  Configure configure{.not_after = ending.not_after};
+  Configure configure = WithDeadline(Configure{}, ending.deadline);
   for (size_t i = 2; i < ending.words; i += 2) {
     if (IsWord(request[i], kDeputiesSetting)) {
       ASSIGN_OR_RETURN(configure.deputies, ParseDeputies(request[i + 1]));

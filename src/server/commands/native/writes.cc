@@ -40,15 +40,16 @@ Result<Op> TakeOp(Arguments& arguments) {
   return arguments.Unexpected();
 }
 
-// Whether the next arguments were READAT, NOTAFTER or TOKEN.
+// Whether the next arguments were READAT, a deadline or TOKEN.
 Result<bool> TakeCommitOption(Arguments& arguments, Commit& commit) {
   if (!commit.read_at && arguments.Take("readat")) {
     ASSIGN_OR_RETURN(commit.read_at, arguments.Stamp());
     return true;
   }
-  if (!commit.not_after && arguments.Take("notafter")) {
-    ASSIGN_OR_RETURN(commit.not_after, arguments.Stamp());
-    return true;
+  if (!commit.not_after) {
+    ASSIGN_OR_RETURN(const Deadline deadline, arguments.TakeDeadline());
+    AddDeadline(commit, deadline);
+    if (deadline.ts) return true;
   }
   if (!commit.token.empty() || !arguments.Take("token")) return false;
   ASSIGN_OR_RETURN(commit.token, arguments.Token());

@@ -71,7 +71,7 @@ Status GetThreshold(Call call) {
 
 Status SetThreshold(Call call) {
   ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 4, 4));
-  RETURN_IF_ERROR(CheckDeadline(Configure{.not_after = ending.not_after},
+  RETURN_IF_ERROR(CheckDeadline(WithDeadline(Configure{}, ending.deadline),
                                 call.client.service.node.view()->EstimateTime(Now()).ts));
   ASSIGN_OR_RETURN(const int64_t us, ParseNumber(call.request[3]));
   call.client.service.slow_log.set_threshold(us * 1us);
@@ -216,7 +216,9 @@ const CommandSpec* RefineClient(const Request& request) {
 const CommandSpec* RefineSlowLogConfig(const Request& request) {
   if (request.size() < 3 || !IsWord(request[2], kThresholdName)) return nullptr;
   if (request.size() == 3 && IsWord(request[1], "get")) return &kGetThreshold;
-  const bool alone = request.size() == 4 || (request.size() == 6 && IsWord(request[4], "notafter"));
+  const bool alone =
+      request.size() == 4 ||
+      (request.size() == 6 && (IsWord(request[4], "notafter") || IsWord(request[4], "maxts")));
   return alone && IsWord(request[1], "set") ? &kSetThreshold : nullptr;
 }
 

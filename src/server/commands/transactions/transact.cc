@@ -253,7 +253,7 @@ Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
 Task<Result<Receipt>> Attempts::Submit(Commit commit) {
   if (commit.ops.empty()) co_return Receipt{};
   if (client_.session.abandoned()) co_return GivenUp();
-  if (!steps_.empty()) commit.not_after = steps_.front().request.not_after();
+  if (!steps_.empty()) AddDeadline(commit, steps_.front().request.deadline());
   const Instant began = Now();
   const size_t bytes = ValueBytes(commit);
   const Duration grace = 1s * static_cast<int64_t>(bytes / kSlowBytesPerSecond);
