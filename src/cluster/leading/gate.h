@@ -29,16 +29,12 @@ class Gate : public std::enable_shared_from_this<Gate> {
   Timestamp ProofDate() const;
   // The log shows every long freeze that had been noticed by `noticed_at`.
   void OnFreezesLogged(Instant noticed_at) { freezes_logged_ = noticed_at; }
-  // When the leader will stop answering its followers' probes, unless the log goes on.
-  Instant stalls_at() const { return stalls_at_; }
-  void SetStallsAt(Instant moment) { stalls_at_ = moment; }
 
  private:
   NodeShared& shared_;
   const GateId id_;
   Deputies deputies_{shared_, id_};
   std::atomic<Instant> freezes_logged_ = Now();
-  std::atomic<Instant> stalls_at_ = Instant::max();
 };
 
 }  // namespace varve

@@ -36,7 +36,6 @@ ProofDesk::ProofDesk(NodeShared& shared, Gate& gate, DueWrites& due_writes, Prom
 }
 
 void ProofDesk::Accept(std::unique_ptr<Link> link) {
-  has_had_askers_ = true;
   askers_.remove_if([](const Asker& old) { return Now() > old.heard_at + kLongestIdle; });
   const auto asker = askers_.insert(askers_.end(), {std::move(link), Now()});
   const auto drop = [this, asker] { askers_.erase(asker); };
@@ -138,9 +137,6 @@ Task<> ProofDesk::Look() {
   if (!open.ok() && !PLANTED_BUG("closed_gate_taken_for_proof")) co_return;
 
   look_time_ = Elapsed(sent_at, Now());
-  // A successor dates a stalled write by the last reply that it had from this leader, so no read
-  // may lack that write any later (F9). A lone leader succeeds itself, and knows of its own reads.
-  if (has_had_askers_ && sent_at >= gate_.stalls_at()) co_return;
   const Instant moment = PLANTED_BUG("look_proves_later_reads") ? Now() : sent_at;
   const Proof proof = due_writes_.Limit({.moment = moment, .store_date = gate_.ProofDate()});
   proved_at_ = std::max(proved_at_, std::min(sent_at, proof.moment));

@@ -52,7 +52,6 @@ class ProofDesk {
   DueWrites& due_writes_;
   Promise<Error> deposed_;
   std::list<Asker> askers_;
-  bool has_had_askers_ = false;
   Instant wanted_ = kLongAgo;   // When the newest read or question arrived that wants a look.
   Instant sent_at_ = kLongAgo;  // Of the newest look,
   Instant proved_at_;           // and of the newest that found the gate open.

@@ -97,10 +97,7 @@ Task<Status> Prover::ProveBy(Task<Status> (Gate::*look)()) {
   frozen_at_ = std::max(frozen_at_, frozen_at);
   if (sequencer_.HasLoggedFreezes()) gate_->OnFreezesLogged(frozen_at_);
   open_at_ = std::max(open_at_, sent_at);
-  const Duration serving = sequencer_.ServingTime();
-  node_.replica.ServeUntil(sent_at + serving);
-  // On a store that is too slow for any lease it answers no probe, so reads wait for a record.
-  gate_->SetStallsAt(open_at_ + serving);
+  node_.replica.ServeUntil(sent_at + sequencer_.ServingTime());
   if (proves_reads) {
     node_.replica.Prove(due_writes_->Limit(
         {Proof::Source::kLeader, sent_at, node_.replica.applied_slot(), gate_->ProofDate()}));

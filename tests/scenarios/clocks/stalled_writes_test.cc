@@ -202,8 +202,8 @@ TEST_F(ExactDates, LeaveOutAWriteThatItsLeaderLackedThroughAStallOfCreates) {
   auto write = leader.SubmitAsync(Write(OpKind::kPut, "k", "new"));
   Timestamp lacked_at = TrueDate();
   for (const Timestamp end = lacked_at + 6s; TrueDate() < end; cluster_.RunFor(100ms)) {
-    const Timestamp sent = TrueDate();
-    if (leader.Get("k") == "old") lacked_at = sent;
+    lacked_at = TrueDate();
+    ASSERT_EQ(leader.Get("k"), "old");
   }
   leader.Kill();
   others.Release();
