@@ -27,8 +27,8 @@ Lead Narrowed(Lead known, Lead more) {
 
 }  // namespace
 
-void Dater::HearStore(Timestamp date, ClusterTime after, ClusterTime now) {
-  store_heard_after_ = after.ts;
+void Dater::HearStore(Timestamp date, ClusterTime after, ClusterTime now, bool confirmed) {
+  if (confirmed) store_heard_after_ = after.steady();
   Hear(kStore, {date - now.steady(), date + resolution_ - after.steady()}, after.ts);
 }
 
@@ -57,7 +57,7 @@ void Dater::Close(ClusterTime from, ClusterTime until, Duration leap) {
   const Duration age = before_ ? until.steady() - before_read_from_ : 0s;
   before_read_from_ =
       open_.empty() ? from.steady() : open_.front().span.until + open_.front().span.steady.least;
-  open_.push_back({span, until.ts + (before_ ? kSecondOpinion : 0s),
+  open_.push_back({span, until.steady() + (before_ ? kSecondOpinion : 0s),
                    until.steady() + (before_ ? kSettling : 0s),
                    std::max<Duration>(age - kUsualAge, 0s) / kGainDivisor,
                    before_.value_or(known)});

@@ -23,7 +23,8 @@ class Dater {
 
   // These readings were taken after the cluster's clock had said `after`.
   void HearNodes(Lead lead, Timestamp after) { Hear(kNodes, lead, after); }
-  void HearStore(Timestamp date, ClusterTime after, ClusterTime now);
+  // No span settles until the batch that follows it is wholly `confirmed`, as that at `after` is.
+  void HearStore(Timestamp date, ClusterTime after, ClusterTime now, bool confirmed = true);
   // By about the last second's readings, which find the edges of whole seconds.
   Lead store_lead() const { return Known(kStore); }
 
@@ -41,7 +42,8 @@ class Dater {
 
   struct Open {
     Timeline::Span span;  // Without `date` and `store`.
-    // It waits for a reading of the store's clock from after the one, and until the other.
+    // It waits for a reading of the store's clock from after the one, and until the other. Both are
+    // on the steady clock.
     Timestamp due_reading;
     Timestamp due_steady;
     Duration drift{};  // What the steady clock may have gained since `before`, beyond the usual.

@@ -76,7 +76,7 @@ TEST_F(Hold, IsNoShorterForAnUndatedStepBeforeIt) {
 
 TEST_F(Hold, OfAWholeLineIsCheckedAgainstTheWritesThatItLeavesOut) {
   AddWrite(10s, At(10s), 11s);
-  history_.late_runs[At(5s)] = {.until = At(20s), .held = 3s, .end = Timestamp::Max()};
+  history_.late_runs[At(5s)] = {.until = At(20s), .held = 3s};
   EXPECT_THAT(Judge(At(9900ms), 13900ms), IsFalse());
 }
 

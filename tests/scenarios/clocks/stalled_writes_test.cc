@@ -163,6 +163,29 @@ TEST_F(ExactDates, AreRefusedThoughALaterBatchChangedNoRow) {
   EXPECT_EQ(node.Get("k", When::Date(date)), "ERR");
 }
 
+TEST(DatesOfALargeBatch, LeaveItOutUntilItsLastRecordIsConfirmed) {
+  TestCluster cluster({.nodes = 1,
+                       .settings = {.checkpoint_interval = 1h, .lease = 20s},
+                       .node = {.tuning = {.record_bytes = 2000}}});
+  TestNode& node = cluster.leader();
+  cluster.Put("k", "old");
+  cluster.RunFor(3s);
+  AwaitLoggedConfirmations(cluster);
+  cluster.RunFor(450ms);
+  SimStore::Trap first(cluster.store(), Creates("log/", node, 1), Fate::kHold);
+  SimStore::Trap rest(cluster.store(), Creates("log/", node), Fate::kHold);
+  auto write = node.SubmitAsync(Write(OpKind::kPut, "k", std::string(3000, 'x')));
+  WaitUntilCaught(cluster, rest);
+  first.Release();
+  cluster.RunFor(3s);
+  const When date = When::Date(cluster.outside().WallTime() - kTooSoon);
+  ASSERT_EQ(node.Get("k"), "old");
+  rest.Release();
+  ASSERT_EQ(Outcome(write.get()), "OK");
+  cluster.RunFor(5s);
+  EXPECT_TRUE(node.Get("k", date) == "old");
+}
+
 // By the clock that stood still, the write was confirmed at once, and the log says so.
 class ConfirmedAtAThaw : public ExactDates, public testing::WithParamInterface<bool> {};
 

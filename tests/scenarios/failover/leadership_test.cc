@@ -1,5 +1,6 @@
 // Deposed leaders, slow candidates, and elections at bad moments.
 #include "catalog/roots.h"
+#include "tests/scenarios/clocks/confirmations.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -335,7 +336,9 @@ TEST(RestartedNode, DoesNotTakeTheLastRecordBeforeAFailoverForNow) {
   TestCluster cluster({.settings = {.retention = 1h, .checkpoint_interval = 1h, .lease = 2s}});
   TestNode& node = cluster.leader();
   cluster.RunFor(1s);
-  const Timestamp killed_at = node.Put("k", "v");
+  node.Put("k", "v");
+  AwaitLoggedConfirmations(cluster);
+  const Timestamp killed_at = node.view()->applied_ts();
   node.Kill();
   cluster.RunFor(1s);
   node.options().may_lead = false;
