@@ -94,7 +94,8 @@ bool IsSound(const ClusterState& state) {
          IsSound(state.horizon) && IsSound(state.token_horizon) &&
          IsSound(state.closed_blob_ticket) && IsSound(state.timeline) &&
          IsSound(state.calendar.lines) && IsSound(state.calendar.unchecked) &&
-         IsSound(state.standstills) && IsSound(state.restored_on) &&
+         IsSound(state.standstills) &&
+         IsSound(ClusterTime{state.restored_on, state.lead_at_step.value_or(0s)}) &&
          state.reigns.size() <= kReignsRemembered && state.pins.size() <= kMaxPins &&
          std::ranges::all_of(state.pins, sound);
 }

@@ -111,6 +111,9 @@ struct ClusterState {
   std::vector<TimeSpan> standstills;
   std::optional<Residence> residence;
   std::optional<StoreHost> host;  // Of that residence.
+  // The least lead of the store's clock just after the last step of the cluster's, and any undated
+  // one before it. It tells a step that made up for an outage from one that ran ahead (W8).
+  std::optional<Duration> lead_at_step;
 };
 
 // Whether a value from the store or from a peer is one that a node could have written. Sums and

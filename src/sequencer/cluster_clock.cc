@@ -10,6 +10,7 @@
 #include "base/hooks.h"
 #include "base/limits.h"
 #include "log/record.h"
+#include "sequencer/lost_time.h"
 #include "store/date.h"
 
 namespace varve {
@@ -46,10 +47,11 @@ Timestamp Reached(const Store& store, const View& view) {
   }
   const Timestamp both = EarlierDate(store);
   if (!view.freshness.clock) return both;
-  // The leader's last word may have waited through a pause, which both wall clocks then show.
+  // The leader's last word may have waited through a pause, or its clock have drifted through an
+  // outage. Both wall clocks then show that.
   const Timestamp told = view.EstimateTime(Now()).ts;
-  return std::max(std::min(LaterDate(store), told),
-                  std::min(both, told + view.freshness.clock_slack));
+  const Duration slack = view.freshness.clock_slack + (told - view.applied_ts()) / kGainDivisor;
+  return std::max(std::min(LaterDate(store), told), std::min(both, told + slack));
 }
 
 // What the new clock says at `view.applied_by`.
@@ -209,7 +211,7 @@ std::optional<Stamping> ClusterClock::Stamp(const std::vector<Verdict>& verdicts
 
 void ClusterClock::OnConfirmed(ClusterTime closed, bool last) {
   const Timestamp date = DateOf(store_);  // First, so that a pause here only widens the reading.
-  dater_.HearStore(date, closed, Read());
+  dater_.HearStore(date, closed, Read(), last);
   const WallReading wall = WallReading::Take();
   readings_.HearStore(date, Resolution(store_) + RoundingDoubt(store_), wall);
   if (last) readings_.Confirm(wall);
@@ -223,8 +225,13 @@ void ClusterClock::OnFrozen() {
 
 bool ClusterClock::Settle(bool last, ClusterState& state) {
   Timeline& timeline = state.timeline;
-  const bool stepped = std::exchange(timeline.stepped, stepped_).ts != stepped_.ts;
-  if (stepped) REACHED("clock.stepped");
+  const bool stepped = timeline.stepped.ts != stepped_.ts;
+  if (stepped) {
+    REACHED("clock.stepped");
+    const Duration lead = DateOf(store_) + Resolution(store_) - Read().ts;
+    state.lead_at_step = std::min(lead, UndatedLead(state, store_));
+    timeline.stepped = stepped_;
+  }
   if (!listing_.empty()) return stepped;
   const bool bounds_moved = dater_.Settle(Read(), !last, timeline);
   const bool lines_moved = readings_.Settle(timeline.dated_ts(), state.calendar);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/limits.h"
+#include "store/date.h"
 
 namespace varve {
 namespace {
@@ -27,19 +28,21 @@ Duration LeastLead(const Timeline& timeline) {
   return least;
 }
 
-// How far a step that is not yet dated can have taken the clock past the store's. Only nodes'
-// clocks that are ahead of the store's do that. Any other step made up for lost time.
-Duration UndatedGain(const Timeline& timeline, Duration fast_by) {
-  const Timeline::Span& last = timeline.spans.back();
-  const Duration ahead = std::max({fast_by, last.date.most - last.store.most, Duration{}});
-  return std::clamp(timeline.stepped.gained + last.steady.most, {}, ahead);
-}
-
 }  // namespace
 
-void LostTime::Inherit(Instant now, const Timeline& timeline, Duration fast_by) {
-  const Duration last = StoreLead(timeline.spans.back()) - UndatedGain(timeline, fast_by);
-  Hear(now, std::min(LeastLead(timeline), last));
+// Only nodes' clocks that are ahead of the store's can step the cluster's past it. Any other step
+// made up for lost time. The logged reading errs low, as it does just after a freeze.
+Duration UndatedLead(const ClusterState& state, const Store& store) {
+  const Timeline::Span& last = state.timeline.spans.back();
+  const Duration fast_by = LaterDate(store) - StoreDate(store);
+  const Duration ahead = std::max({fast_by, last.date.most - last.store.most, Duration{}});
+  const Duration gain = std::clamp(state.timeline.stepped.gained + last.steady.most, {}, ahead);
+  const Duration lead = StoreLead(last);
+  return std::clamp(state.lead_at_step.value_or(Duration::min()), lead - gain, lead);
+}
+
+void LostTime::Inherit(Instant now, const Timeline& timeline, Duration undated_lead) {
+  Hear(now, std::min(LeastLead(timeline), undated_lead));
 }
 
 void LostTime::Hear(Instant now, Duration lead) {

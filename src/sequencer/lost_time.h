@@ -3,21 +3,25 @@
 #include <deque>
 
 #include "base/types.h"
-#include "layers/timeline.h"
+#include "layers/cluster_state.h"
+#include "store/store.h"
 
 namespace varve {
 
-// How much time the cluster's clock has lately missed and not made up, as in a freeze of the
+// The least lead that the store's clock has had over the cluster's since the end of the timeline.
+Duration UndatedLead(const ClusterState& state, const Store& store);
+
+// How much time the cluster's clock has missed and not made up, as in a freeze of the
 // leader's machine, going by the store's clock. A client counts a deadline on its own clock, so for
 // the client it passes that much sooner (W8). It does no I/O and reads no clock.
 class LostTime {
  public:
-  // A loss counts for this long, by when the deadlines that were set before it have passed.
+  // A clock that is behind the store's has lost all of that. One that was ahead of it has also lost
+  // what it has given up of that lead, which counts for this long.
   static constexpr Duration kMemory = 1min;
 
   // Call first. The clock may have lost time under earlier leaders, or while there was none.
-  // This node's wall clock is `fast_by` ahead of the store's.
-  void Inherit(Instant now, const Timeline& timeline, Duration fast_by);
+  void Inherit(Instant now, const Timeline& timeline, Duration undated_lead);
   // The store's date is this far ahead of the cluster's clock.
   void Hear(Instant now, Duration lead);
 

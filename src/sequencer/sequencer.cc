@@ -75,7 +75,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
   // Before the first batch there is no history for a step to put at risk.
   const Duration gained = clock_.Read().gained;
   if (view->last_batch.slot == Slot{}) inherited.steady = {-gained, -gained};
-  lost_time_.Inherit(Now(), state_.timeline, LaterDate(store_) - StoreDate(store_));
+  lost_time_.Inherit(Now(), state_.timeline, UndatedLead(state_, store_));
   HearStore();
   BeginReign({view->leadership->epoch.nonce, view->applied_ts()}, clock_.Read().ts, state_);
   state_.residence.reset();

@@ -276,8 +276,9 @@ TEST(NextLeader, CountsTheTimeLostSinceAStepThatWasNeverDated) {
   ExpectRefusalAfterAnUndatedStep(/*still_fast=*/false);
 }
 
-// The first restart makes up for the outage by a step. The second takes it for a gain on the store.
-TEST(NextLeader, OpenBugTakesAnUndatedStepForLostTimeIfItsOwnClockIsFast) {
+// The first restart makes up for the outage by a step. The second must not take it for a gain on
+// the store.
+TEST(NextLeader, TakesNoUndatedStepForLostTimeThoughItsOwnClockIsFast) {
   TestCluster cluster({.nodes = 1, .node = {.clock = {.wall_offset = 1h}}});
   TestNode& node = cluster.leader();
   cluster.RunFor(5s);
@@ -291,12 +292,10 @@ TEST(NextLeader, OpenBugTakesAnUndatedStepForLostTimeIfItsOwnClockIsFast) {
   node.Restart();
   Commit booking = Write(OpKind::kPut, "k", "booked");
   booking.not_after = cluster.Put("k", "old") + 5s;
-  const std::string outcome = Outcome(node.Submit(booking));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "OK"), "OVERLOADED");
+  EXPECT_EQ(Outcome(node.Submit(booking)), "OK");
 }
 
-// The clock is really behind, but only by drift, which clients allow for.
-TEST(NextLeader, OpenBugTakesTheDriftOfALongOutageForLostTime) {
+TEST(NextLeader, MakesUpForTheDriftOfALongOutage) {
   TestCluster cluster({.nodes = 1, .node = {.clock = {.drift_ppm = -10'000}}});
   TestNode& node = cluster.leader();
   cluster.RunFor(5s);
@@ -306,8 +305,7 @@ TEST(NextLeader, OpenBugTakesTheDriftOfALongOutageForLostTime) {
   cluster.WaitUntil([&] { return node.view()->applied_ts() > World::kGenesis + 1min; }, "a batch");
   Commit booking = Write(OpKind::kPut, "k", "booked");
   booking.not_after = node.view()->applied_ts() + 2s;
-  const std::string outcome = Outcome(node.Submit(booking));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "OK"), "OVERLOADED");
+  EXPECT_EQ(Outcome(node.Submit(booking)), "OK");
 }
 
 class SlowReplies : public testing::Test {
