@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Switches on each PLANTED_BUG in src/ in turn, and shows which layer of tests catches it.
 
+The test that catchers.txt names for a bug is tried first, which saves the search for one.
 A catch counts only if the same test or seed passes without the bug. Needs `make build-check`.
 """
 
@@ -17,6 +18,11 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 BUILD = ROOT / "build" / "check"
 SEEDS = 3000
+CATCHERS = {
+    words[0]: words[1:]
+    for words in map(str.split, Path(__file__).with_name("catchers.txt").read_text().splitlines())
+    if words and words[0] != "#"
+}
 
 
 @dataclass(frozen=True, order=True)
@@ -48,24 +54,25 @@ def run(bug: str, *command: str | Path) -> tuple[bool, str]:
     return done.returncode == 0, done.stdout
 
 
-def failing_test(bug: Bug, program: Path) -> str | None:
+def failing_test(bug: Bug, program_name: str, tests: str = "*") -> str | None:
+    program = BUILD / "tests" / program_name
     if not program.exists():
         return None
-    passed, output = run(bug.name, program, "--gtest_fail_fast")
+    passed, output = run(bug.name, program, "--gtest_fail_fast", f"--gtest_filter={tests}")
     if passed:
         return None
     # After a crash, the last test to have started is the one.
     names: list[str] = re.findall(r"^\[  FAILED  \] ([^\s,]+)", output, re.MULTILINE)
     name = names[0] if names else re.findall(r"^\[ RUN      \] (\S+)", output, re.MULTILINE)[-1]
-    return name if run("", program, f"--gtest_filter={name}")[0] else None
+    return f"{program_name} {name}" if run("", program, f"--gtest_filter={name}")[0] else None
 
 
 def by_unit_test(bug: Bug) -> str | None:
-    return failing_test(bug, BUILD / "tests" / f"{bug.folder}_test")
+    return failing_test(bug, f"{bug.folder}_test")
 
 
 def by_scenario(bug: Bug) -> str | None:
-    return failing_test(bug, BUILD / "tests" / "scenarios_test")
+    return failing_test(bug, "scenarios_test")
 
 
 def by_simulation(bug: Bug) -> str | None:
@@ -75,7 +82,17 @@ def by_simulation(bug: Bug) -> str | None:
     return failure[0] if failure and run("", simulator, failure[1])[0] else None
 
 
+def by_named_catcher(bug: Bug) -> str | None:
+    match CATCHERS.get(bug.name):
+        case [program, test]:
+            return failing_test(bug, program, test)
+        case ["varve-sim"]:
+            return by_simulation(bug)
+    return None
+
+
 LAYERS: dict[str, Callable[[Bug], str | None]] = {
+    "as named": by_named_catcher,
     "unit test": by_unit_test,
     "scenario": by_scenario,
     "simulation": by_simulation,
