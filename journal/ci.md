@@ -119,3 +119,54 @@ The test takes away the last records to mimic an earlier death, so it now takes 
 
 **A lead that shrank while the test ran.** `test_only_the_operator_can_blame_the_backups_clock_for_a_lead` wanted a restored cluster to be 3,590 s ahead at its first write, and once saw 3,589.8.
 The clock skips an hour at the restore, and does not count the time until its first leader, so that gave a restore and a start 10 s. The test now counts from before the backup, and wants 3,598 s.
+
+## One verdict for each commit
+
+After 0.4.0 a run took 24 to 32 minutes, and four of the last nine submissions had been refused. The figures below are from a machine at a load of 60 to 130,
+so counts and CPU seconds say more than waits.
+
+### Chance
+
+| Source | Change |
+| --- | --- |
+| One random stream fed the whole simulator, so one more draw anywhere changed every later fault and request | `World::Stream` gives each thread, link and client, the faults and the store a stream by name. A group of tuning values takes one draw from the plan, however many it has. |
+| The audits, fault runs, fuzzers and RapidCheck drew a seed in each run | They take `SEED`, which is 1. `make soak` draws fresh ones. |
+| The fuzzers ran for 20 s, on whatever corpus an earlier run had left | They make a fixed number of runs from their own seed inputs, with addresses that are not random. |
+| conda-forge and npm gave their newest releases | `.ci/tools.txt` and a lock file pin them. |
+
+The streams keep a seed's plan, faults and actions across most changes. They cannot keep its interleaving, which any change of timing moves.
+
+The new draws passed all 3,608 fixed seeds, and failed three scenarios. With other seeds, 0.4.0 fails those too:
+
+| Scenario | Failed on 0.4.0 | Cause | Now |
+| --- | --- | --- | --- |
+| `NarrowStore.CarriesWhatItCanAndKeepsTheLease` | 8 of 30 | From 0 to 6.8 MB of the first reserve was in place when the link narrowed. The first round then committed 700 to 1,810 rows, where it wants over 800. | It waits for that reserve, and has one more round. A link that is narrow from the first moment still carries as few as 700. |
+| `DateSettling.IsAwaitedByANodeThatReadsTheEndOfAnOutage...` | 11 of 30 | The follower found the end of the log first, which the story ruled out. | The read is checked in 20 seeds, of which one must take the intended course. |
+| The open bug of a lone clock that is a little slow | 6 of 30 | The bug did not show. | It must show in one of 20 seeds. |
+
+### Time
+
+One run of the 1,556 cluster tests added up to 7,270 s, of which it computed for 1,720. One test waits 433 s for a token to expire, so two waves of two runs took at least 866 s.
+
+| Change | Gain |
+| --- | --- |
+| All four runs of the cluster tests at once | One wave, of about 560 s by estimate. The risk is the disk, which had ruled this out before. |
+| The run on MinIO leaves out tests that bring their own store | 482 cases, and 2,980 of the 7,270 s |
+| TSan leaves out the simulator, the scenarios and the other programs that have one thread | Most of the 2,510 CPU seconds of its C++ tests, and their build |
+| `scripts/catchers.txt` names each planted bug's catcher | The search ran the scenarios in order, which take 260 CPU seconds. With 80 bugs it had outgrown the figure above. A bug with no entry, or a stale one, is still searched for. |
+| The cluster of 256 nodes starts after the first build, on a core of its own | It had waited for the audits. |
+| Whatever only computes runs under `SCHED_IDLE` | The kernel takes such a core for idle when a node wakes, which no niceness does. |
+
+An audit on MinIO used 750 CPU seconds in 283 s, and a fault run 250 in 132 s, so they get seven and five cores. On four shared cores both kept every promise, and so did the audit on a directory.
+But the one on MinIO never tested `starts-caught-up`, which needs a node to be asked within 1 s of its start. The quickest of 49 was asked after 1.06 s.
+
+Fixed shares of the cores for the cluster tests and for the rest were weighed and left. The tests use a quarter of a core for each worker, in bursts, so either share would stand idle.
+
+### Tests that raced a clock
+
+`Clock.gaining_at_most` stops a node's clock at a set time, which a quiet machine never reaches. It replaced the retries in five tests of late writes and of the drain. With sleeps of 1 to 14 s
+put into their steps they still pass. With the stop moved beyond a hold, the two that have one fail.
+
+The test of a stalled store on the status page was tried with it, and left as it was. The page itself waits on a timer, and a sleep that runs over only makes the lease older.
+
+Two tests of TLS goodbyes still try again. The node judges the quiet before a close by the kernel's clock, which a test cannot stop, and rightly refuses if it was 0.1 s late to look.
