@@ -73,7 +73,14 @@ class Request:
 
     @property
     def error(self) -> str | None:
-        return error_word(self.reply) if type(self.reply) is dict else None
+        if type(self.reply) is not dict:
+            return None
+        return "LATE" if self.presumed_late else error_word(self.reply)
+
+    @property
+    def presumed_late(self) -> bool:
+        """An OVERLOADED for a deadline that has passed if the leader's clock has lost time."""
+        return type(self.reply) is dict and " may have passed; " in self.reply["error"]
 
     @property
     def crowded_out(self) -> bool:

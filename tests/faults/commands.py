@@ -20,6 +20,15 @@ def commit(token: str, changes: list[Change], read_at: int = 0) -> Request:
     return Request(words, lambda call, ts: history.Write(call, token, read_at, ops, ts or 0))
 
 
+def with_deadline(write: Request, option: str, deadline: int, passed: int) -> Request:
+    def event(call: Call, ts: Any) -> history.Write:
+        untimed = write.event(call, ts)
+        assert isinstance(untimed, history.Write)
+        return untimed._replace(deadline=deadline, passed=passed)
+
+    return Request([*write.words, option, deadline], event)
+
+
 def get(when: When, keys: list[str]) -> Request:
     def event(call: Call, reply: Any) -> history.Read:
         if reply is None:

@@ -14,6 +14,7 @@ PROMISES = {
     "refusals": "CONFLICT means that a condition was false at some moment during the request",
     "not-applied": "a write that got any error but UNKNOWN is never applied",
     "tokens": "a copy of a committed write gets the first one's timestamp and applies nothing",
+    "deadlines": "a write commits by its deadline or is LATE, and LATEST then shows which",
     "order": "pipelined commands take effect in order",
     "too-old": "TOOOLD exactly below the horizon, naming both timestamps",
     "horizon": "the horizon never moves back or passes the retention",

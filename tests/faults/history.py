@@ -70,6 +70,8 @@ class Write(NamedTuple):
     read_at: int  # Or 0.
     ops: list[Op]
     ts: int
+    deadline: int = 0
+    passed: int = 0  # When its client may say that the deadline has passed.
 
 
 class Read(NamedTuple):

@@ -47,6 +47,7 @@ MINIMUMS = {
     "rows scanned": 1000,
     "pipelined steps": 200,
     "error: TOOOLD": 20,
+    "error: LATE": 5,
     "increments": 100,
     "transactions": 50,
     "broken watches": 5,

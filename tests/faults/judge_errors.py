@@ -45,9 +45,12 @@ _AT_ONCE = SECOND
 # A node rides out a shorter trouble. Its least patience is 1.75 s, for a look-up at the leader.
 _LEAST_PATIENCE = 3 * SECOND // 2
 _UPLOADED_BYTES = 4096
+# A minute, and the periods in which a leader keeps its readings.
+_LOST_TIME_MEMORY = 75 * SECOND
 # These errors are answers, which are checked against the committed state.
 _VERDICTS = {
     "CONFLICT": (Write, Step),
+    "LATE": (Write,),
     "TOOOLD": (Read, Page, Pin, Write, Digest, Listing),
     "NOPIN": (Repin,),
 }
@@ -142,6 +145,10 @@ class ErrorJudge:
             others = (t for t in self._during(call.sent, call.done) if not _is_own(event, t))
             words = _FAILED_HANDOVER.get(call.error)
             return bool(words and re.search(words, call.message)) and any(others)
+        if isinstance(event, Write) and event.deadline and " may have passed; " in call.message:
+            # The cluster's clock has lost time, as it can at a change of leader.
+            troubles = self._during(call.sent - _LOST_TIME_MEMORY, call.done)
+            return any(Need.LEADER in trouble.lacks for trouble in troubles)
         return any(
             trouble.node == call.node and self._causes(trouble, event)
             for trouble in self._during(given_from, call.done)

@@ -124,6 +124,8 @@ class ReplyJudge:
         if when == "LATEST":
             if ts < (floor := oracle.floor.at(call.sent)):
                 self.findings.violation("latest", f"{floor} had been acknowledged", read)
+            elif ts < (overdue := oracle.overdue.at(call.sent)):
+                self.findings.violation("deadlines", f"the write at {overdue} was overdue", read)
             self.latest_reads.add(oracle.commits_through(ts), call.sent, call.done, call.node)
         elif ts < (floor := oracle.floor.at(call.sent - MAX_LAG)):
             self.findings.violation("recent", f"{floor} was acknowledged over 5 s before", read)

@@ -34,6 +34,10 @@ def _judge_commit(oracle: Oracle, findings: Findings, ts: int, write: Write) -> 
     )
     if ts <= (floor := oracle.floor.at(write.call.sent)):
         findings.violation("timestamps", f"it is at {ts}, yet {floor} was acknowledged", write)
+    if write.deadline and ts > write.deadline:
+        findings.violation("deadlines", f"it committed at {ts}", write)
+    if ts < (overdue := oracle.overdue.at(write.call.sent)):
+        findings.violation("deadlines", f"the overdue write at {overdue} landed after it", write)
     if condition := oracle.false_condition(write, ts - 1):
         findings.violation("conditions", f"it committed at {ts} despite {condition}", write)
 
@@ -47,8 +51,11 @@ def _judge_reply(oracle: Oracle, findings: Findings, ts: int, write: Write) -> N
     if not call.error and write.ts != ts:
         promise = "tokens" if ts and len(copies) > 1 else "durability"
         findings.violation(promise, f"its receipt is at {ts}", *copies)
-    elif is_replay and call.error in ("CONFLICT", "TOOOLD"):
+    elif is_replay and call.error in ("CONFLICT", "TOOOLD", "LATE"):
         findings.violation("tokens", f"it had committed at {ts}, yet a copy was judged", *copies)
+    elif call.error == "LATE":
+        if not write.deadline or write.deadline >= oracle.ceiling.at(call.done):
+            findings.violation("deadlines", "its deadline had not passed", write)
     elif call.error == "CONFLICT":
         findings.counts["conflicts"] += 1
         ceiling = oracle.ceiling.at(call.done)

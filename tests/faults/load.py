@@ -19,6 +19,9 @@ PIN_SECONDS = 15
 WRITERS = 48
 # A copy sent this long after the first is still well inside the token's 60 s.
 LAST_COPY = 35 * SECOND
+# As the manual tells a client to count a deadline on its own clock.
+_LEAST_CLOCK_RATE = 0.95
+_DEADLINE_SLACK = 3 * SECOND
 
 
 async def scan(
@@ -97,6 +100,8 @@ class Load:
         for _ in range(3):
             self.repeat(self.scan, 0.2)
         self.repeat(self.pinned_scan, 3)
+        for _ in range(3):
+            self.repeat(self.write_with_deadline, 0.2)
 
     def _when(self) -> When:
         """Past timestamps lie on both sides of the horizon, and on and just before commits."""
@@ -144,6 +149,23 @@ class Load:
             # The others stay in doubt, to show what becomes of a write that is sent only once.
             if reply.call.error not in ("", "CONFLICT", "TOOOLD") and random.random() < 0.5:
                 self.tasks.create_task(self._copy(write, first_sent, random.uniform(0, 3)))
+
+    async def write_with_deadline(self, client: Client) -> None:
+        """The deadline may be past, near, or outlast a short fault."""
+        key = row_key()
+        seen: Read = await client.ask(commands.get("LATEST", [key]))
+        if seen.call.error:
+            return
+        left = random.choice((0, SECOND // 50, SECOND // 2, 2 * SECOND, 6 * SECOND))
+        write = commands.with_deadline(
+            commands.commit(next(self._tokens), [("PUT", key, _value(key))]),
+            random.choice(("MAXTS", "MAXTS", "NOTAFTER")),
+            seen.ts + left,
+            passed=seen.call.done + int(left / _LEAST_CLOCK_RATE) + _DEADLINE_SLACK,
+        )
+        if random.random() < 0.1:
+            self.tasks.create_task(self._copy(write, now(), random.uniform(0, 8)))
+        await client.ask(write)
 
     async def _copy(self, write: Request, first_sent: int, delay_seconds: float) -> None:
         await asyncio.sleep(delay_seconds)

@@ -45,6 +45,8 @@ class Oracle:
         # At a moment, the cluster's newest timestamp is at least `floor` and is below `ceiling`.
         self.floor = Staircase(((w.call.done, w.ts) for w in writes if not w.call.error), max)
         self.ceiling = Staircase(((w.call.sent - 1, ts) for ts, w in self.commits), min)
+        # The newest commit whose deadline has passed, though nobody may have heard of it.
+        self.overdue = Staircase(((w.passed, ts) for ts, w in self.commits if w.deadline), max)
 
     def _apply(self, ts: int, write: Write) -> None:
         for verb, key, value in write.ops:

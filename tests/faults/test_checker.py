@@ -62,6 +62,10 @@ def write(request, token, ops, at=None, read_at=0):
     return Write(request, token, read_at, ops, 0 if at is None else ts(at))
 
 
+def timed(event, deadline):
+    return event._replace(deadline=ts(deadline), passed=(deadline + 3) * SECOND)
+
+
 def get(request, when, at, value=None, version=None):
     rows = [("k", value, 0 if version is None else ts(version))]
     return Read(request, when, ts(at), rows)
@@ -213,6 +217,10 @@ LIES = [
     case("applied twice", "tokens", write(call(40), "w", [], 40), write(call(45), "w", [], 45),
          w=45),
     case("copy is judged", "tokens", TRUTH[0]._replace(call=call(50, "CONFLICT"), ts=0)),
+    case("commit past its deadline", "deadlines", timed(write(call(40), "w", [], 40), 39), w=40),
+    case("LATE too soon", "deadlines", timed(write(call(25, "LATE"), "w", []), 35)),
+    case("LATEST misses an overdue write", "deadlines", STALL,
+         timed(write(call(40, "UNKNOWN"), "w", []), 41), get(call(45), "LATEST", 40), w=41),
     case("writes swap", "order", write(call(40, takes=2, connection=7), "v", [], 41),
          write(call(40, takes=2, connection=7), "w", [], 40), v=41, w=40),
     case("read overtakes a write", "order", step("PUT", 1, 60), step("GETAT", None, 60)),
@@ -374,6 +382,9 @@ LIES = [
 ]
 TRUTHS = [
     case("nothing more", None),
+    case("LATE after its deadline", None, timed(write(call(25, "LATE"), "w", []), 24)),
+    case("LATEST misses a write that is not yet overdue", None, STALL,
+         timed(write(call(40, "UNKNOWN"), "w", []), 41), get(call(43), "LATEST", 40), w=41),
     case("reads at a commit", None, get(call(25), ts(20), 20, NEW, 20),
          get(call(26), ts(19), 19, OLD, 10), get(call(35), "LATEST", 35)),
     case("pages", None, page([J, K, M]), page([J], "jz"), page([], "b"),

@@ -32,6 +32,7 @@ class Write:
     conditions: list[Condition] = field(default_factory=list)
     token: str | None = None
     read_at: int | None = None
+    deadline: int | None = None
     watch: Request | None = None
     failed_watch: Request | None = None
     copies: dict[Request, Outcome] = field(default_factory=dict)
@@ -117,6 +118,8 @@ def _native(args: list[str]) -> Write:
             write.token = operand
         elif word == "READAT":
             write.read_at = int(operand)
+        elif word in ("NOTAFTER", "MAXTS"):
+            write.deadline = int(operand)
         elif word == "IFVERSION":
             write.conditions.append(Condition(args[1], "version", int(operand)))
         elif word == "CHECK":

@@ -22,7 +22,7 @@ from audit.recorder.scenes import Director
 from audit.recorder.stretches import Landmarks, QueueKeeper, Sprinter, Surveyor, Ticker
 from audit.recorder.tools import ToolUser
 from audit.recorder.watchers import Administrator, Historian, Sentry
-from audit.recorder.writers import DocumentWriter, PlainWriter, Writer, load_rows
+from audit.recorder.writers import DocumentWriter, PlainWriter, TimedWriter, Writer, load_rows
 
 WORKERS = 6
 
@@ -54,6 +54,8 @@ def cast(world: World) -> list[Client]:
         Scanner(world, "unpinned-scan", 5, pinned=False),
         Administrator(world, "administrator"),
         *(Sentry(world, node, duty) for node in world.hosts for duty in Sentry.DUTIES),
+        *(TimedWriter(world, f"t{number}", "MAXTS") for number in range(2)),
+        TimedWriter(world, "t2", "NOTAFTER"),
     ]
 
 

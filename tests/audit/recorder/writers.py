@@ -125,6 +125,24 @@ class DocumentWriter(Writer):
         self._tokened.clear()
 
 
+class TimedWriter(Writer):
+    """Gives each commit a deadline, which may be past, near, or outlast a short fault."""
+
+    pause = 0.1
+
+    def __init__(self, world: World, name: str, option: str) -> None:
+        super().__init__(world, name)
+        self._option = option
+
+    def step(self) -> None:
+        if self.rng.random() < 0.1:
+            self._resend()
+        elif now := self.get("NOW"):
+            deadline = now + self.rng.choice([0, 20_000, 500_000, 2_000_000, 6_000_000])
+            ops: list[Argument] = ["PUT", keys.row(self.rng.randrange(400)), self.value()]
+            self.send(commit(self, ops, "TOKEN", self.unique(), self._option, deadline))
+
+
 class PlainWriter(Client):
     """Sends Redis's writes, transactions, and pipelines that mix reads with writes."""
 

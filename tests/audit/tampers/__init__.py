@@ -5,6 +5,7 @@ Importing this package registers them all.
 
 from audit.tampers import (
     clocks,
+    deadlines,
     excuses,
     failures,
     full,
@@ -19,6 +20,7 @@ from audit.tampers import (
 
 __all__ = [
     "clocks",
+    "deadlines",
     "excuses",
     "failures",
     "full",

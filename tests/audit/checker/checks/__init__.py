@@ -3,6 +3,7 @@
 from audit.checker.checks import (
     clocks,
     commits,
+    deadlines,
     exactness,
     failures,
     freshness,
@@ -20,6 +21,7 @@ from audit.checker.checks import (
 __all__ = [
     "clocks",
     "commits",
+    "deadlines",
     "exactness",
     "failures",
     "freshness",

@@ -114,6 +114,8 @@ def error_words(e: Evidence, v: Verdict) -> None:
         fair = word in FAIR_WORDS or (word == "CORRUPT" and _damaged(e, request))
         if word == "UNKNOWN":
             fair = request in writing or name in ("PIN", "REPIN", "UNPIN", *SLOW_COMMANDS[1:])
+        if word == "LATE":
+            fair = "NOTAFTER" in request.args or "MAXTS" in request.args
         if word == "FULL":
             limited = e.timeline.in_force(["store-limited"], request.sent - 1, request.received)
             fair = bool(limited) and (request in writing or name == "CHECKPOINT")
