@@ -19,6 +19,9 @@ constexpr size_t kMostUnreadBytes = 1 * kMiB;
 // While the newest look has not found the gate open, the next is at least this much later.
 constexpr Duration kLeastSpacing = 100us;
 constexpr Duration kMostSpacing = 50ms;
+// Looks at the store cost requests, of which the log needs its share. So one overlaps another only
+// if that has been under way for this long (journal/spacing-looks.md).
+constexpr Duration kLeastStoreSpacing = 3ms;
 // A look that has not proved anything by then has failed, or is stuck.
 constexpr Duration kLookPatience = 100ms;
 
@@ -109,7 +112,8 @@ Instant ProofDesk::NextLookTime() const {
   if (sent_at_ <= proved_at_) return wanted_ + 1ns;
   // Looks are spread evenly, so that a read waits little longer than one takes.
   const Duration spacing = look_time_ / tuning_.overlapping_looks;
-  return std::max(wanted_ + 1ns, sent_at_ + std::clamp(spacing, kLeastSpacing, kMostSpacing));
+  const Duration least = asked_store_ ? kLeastStoreSpacing : kLeastSpacing;
+  return std::max(wanted_ + 1ns, sent_at_ + std::clamp(spacing, least, kMostSpacing));
 }
 
 Task<> ProofDesk::LookLoop() {
@@ -130,6 +134,7 @@ Task<> ProofDesk::Look() {
   // Deputies may have been frozen with this machine, so only the store shows a deadline's passing.
   const bool needs_date = !shared_.freezes.counted() && !due_writes_.AllowsUndatedProof();
   if (needs_date) shared_.NoteReadsAwaitDate();
+  asked_store_ = needs_date || !gate_.deputies().sitting();
   const Status open = co_await (needs_date ? gate_.LookInStore() : gate_.Look());
   --looks_;
   wake_.Notify();

@@ -56,7 +56,8 @@ class ProofDesk {
   Instant sent_at_ = kLongAgo;  // Of the newest look,
   Instant proved_at_;           // and of the newest that found the gate open.
   Duration look_time_{};
-  int looks_ = 0;  // Under way.
+  bool asked_store_ = false;  // The newest look did, and not the deputies.
+  int looks_ = 0;             // Under way.
   Signal wake_;
   TaskScope tasks_;
 };

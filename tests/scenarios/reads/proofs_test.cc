@@ -124,6 +124,18 @@ TEST_F(UntrustedClocks, AProofWaitsBehindNoWrite) {
   EXPECT_LT(cluster_.world().now() - began, 20ms);
 }
 
+TEST_F(UntrustedClocks, EndlessReadsAskTheStoreOnlyEveryFewMilliseconds) {
+  auto& conditions = cluster_.store().conditions();
+  for (const Duration look : {5ms, 25ms}) {
+    conditions.least_latency = conditions.most_latency = look;
+    const uint64_t looks = cluster_.times_reached("prover.looked_for_reads");
+    std::vector<Pending<std::string>> reads;
+    for (int i = 0; i < 2000; ++i, cluster_.RunFor(500us)) reads.push_back(leader_.GetAsync("k"));
+    EXPECT_LE(cluster_.times_reached("prover.looked_for_reads") - looks, 1s / 3ms + 1);
+    for (auto& read : reads) EXPECT_EQ(read.get(), "old");
+  }
+}
+
 TEST_F(UntrustedClocks, ReadsOfADistantStoreWaitLittleLongerThanOneLook) {
   constexpr Duration kLook = 40ms;
   auto& conditions = cluster_.store().conditions();
