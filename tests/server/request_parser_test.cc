@@ -31,6 +31,7 @@ std::vector<Words> Transcript(std::string_view stream, size_t piece = SIZE_MAX,
     for (size_t i = 0; i < parser.request().size(); ++i) words.emplace_back(parser.request()[i]);
     parser.request().Clear();
     if (outcome == Outcome::kSkipped) words.emplace_back("<skipped>");
+    if (outcome == Outcome::kNamed) words.emplace_back("<named>");
     if (outcome == Outcome::kHttp) words.emplace_back("<http>");
     if (outcome == Outcome::kMalformed) words.push_back("<" + parser.error() + ">");
     if (outcome == Outcome::kHttp || outcome == Outcome::kMalformed) break;
@@ -119,11 +120,12 @@ TEST(RequestParser, SkipsARequestPastALimitFromItsHeader) {
 
 TEST(RequestParser, SkipsARequestPastALimitAndReadsTheNext) {
   const std::string stream = Frame({"WATCH", "longer", "k"}) + Frame({"GET", "k"});
-  for (const FrameLimits& limits :
-       {FrameLimits{.arguments = 2}, {.argument_bytes = 5}, {.request_bytes = 11}}) {
+  for (const FrameLimits& limits : {FrameLimits{.argument_bytes = 5}, {.request_bytes = 11}}) {
     EXPECT_THAT(Transcript(stream, 3, limits),
                 ElementsAre(Words{"WATCH", "<skipped>"}, Words{"GET", "k"}));
   }
+  EXPECT_THAT(Transcript(stream, 3, {.arguments = 2}),
+              ElementsAre(Words{"", "<skipped>"}, Words{"WATCH", "<named>"}, Words{"GET", "k"}));
   EXPECT_THAT(Transcript(stream, 3, {.arguments = 3, .argument_bytes = 6, .request_bytes = 12}),
               ElementsAre(Words{"WATCH", "longer", "k"}, Words{"GET", "k"}));
 }
@@ -131,8 +133,18 @@ TEST(RequestParser, SkipsARequestPastALimitAndReadsTheNext) {
 TEST(RequestParser, TakesExactlyAsManyArgumentsAsTheManualSays) {
   const Words most(131'072, "k");
   EXPECT_TRUE(Transcript(Frame(most)) == std::vector<Words>{most});
-  const Words skipped = {"k", "<skipped>"};
-  EXPECT_TRUE(Transcript(Frame(Words(most.size() + 1, "k"))) == std::vector<Words>{skipped});
+  EXPECT_THAT(Transcript(Frame(Words(most.size() + 1, "k")) + Frame({"PING"})),
+              ElementsAre(Words{"", "<skipped>"}, Words{"k", "<named>"}, Words{"PING"}));
+}
+
+TEST(RequestParser, RefusesTooManyArgumentsAsSoonAsTheirCountArrives) {
+  EXPECT_THAT(Transcript("*2000000000\r\n"), ElementsAre(Words{"", "<skipped>"}));
+}
+
+TEST(RequestParser, RefusesARequestOnceThoughItPassesSeveralLimits) {
+  const std::string stream = Frame({"long name", "long argument", "v"}) + Frame({"PING"});
+  EXPECT_THAT(Transcript(stream, 3, {.arguments = 2, .argument_bytes = 4}),
+              ElementsAre(Words{"", "<skipped>"}, Words{"", "<named>"}, Words{"PING"}));
 }
 
 TEST(RequestParser, JudgesTheManualsSizesFromTheHeader) {

@@ -184,6 +184,11 @@ void Interpreter::FailSafe(const Request& request) {
   }
 }
 
+void Interpreter::OnRefusedName(Request& request) {
+  FailSafe(request);
+  request.Clear();
+}
+
 void Interpreter::TurnAway(Request& request) {
   FailSafe(request);
   request.Clear();

@@ -43,6 +43,9 @@ class Interpreter {
   // Adds the replies that are known and have none missing before them.
   void AddReplies();
 
+  // Learns which command it was that it refused for its number of arguments, before the name came.
+  void OnRefusedName(Request& request);
+
   // Refuses a request, and keeps no memory for its reply. Needs idle(). Until AnswerTurnedAway has
   // added all such replies, TryRun must not be called.
   void TurnAway(Request& request);

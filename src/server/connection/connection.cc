@@ -277,8 +277,10 @@ bool Connection::TakeInput(std::string_view& fresh, size_t& work) {
     work += ParseSome(fresh);
     return true;
   }
-  if (parsed_ != Outcome::kRequest && parsed_ != Outcome::kSkipped) return false;
-  if (deadlocked_) {
+  if (parsed_ == Outcome::kMalformed || parsed_ == Outcome::kHttp) return false;
+  if (parsed_ == Outcome::kNamed) {
+    interpreter_.OnRefusedName(parser_.request());
+  } else if (deadlocked_) {
     interpreter_.TurnAway(parser_.request());
   } else if (!interpreter_.TryRun(parser_.request(), std::bind_front(&Connection::IsStale, this))) {
     return false;

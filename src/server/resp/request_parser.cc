@@ -101,6 +101,11 @@ Outcome RequestParser::ReadTerminator(std::string_view& input) {
     }
   }
   state_ = --arguments_left_ > 0 ? State::kMarker : State::kStart;
+  if (std::exchange(awaits_name_, false)) {
+    request_.Skip(/*oversized=*/true);
+    refused_ = state_ == State::kMarker;
+    return Outcome::kNamed;
+  }
   if (state_ == State::kMarker || std::exchange(refused_, false)) return Outcome::kIncomplete;
   return request_.skipped() ? Outcome::kSkipped : Outcome::kRequest;
 }
@@ -120,15 +125,18 @@ Outcome RequestParser::OnInline(std::string_view line) {
 
 Outcome RequestParser::OnCount(std::optional<int64_t> count, const FrameLimits& limits) {
   if (!count) return Fail("invalid multibulk length");
-  oversized_ = std::cmp_greater(*count, limits.arguments);
-  if (oversized_ && !limits.skips_oversized) {
+  const bool too_many = std::cmp_greater(*count, limits.arguments);
+  if (too_many && !limits.skips_oversized) {
     return Fail(fmt::format("invalid multibulk length: {} arguments, and the limit is {}", *count,
                             limits.arguments));
   }
   state_ = *count > 0 ? State::kMarker : State::kStart;
   arguments_left_ = static_cast<size_t>(std::max<int64_t>(*count, 0));
   declared_bytes_ = 0;
-  return Outcome::kIncomplete;
+  if (!too_many) return Outcome::kIncomplete;
+  request_.Skip(/*oversized=*/true);
+  awaits_name_ = true;
+  return Outcome::kSkipped;
 }
 
 Outcome RequestParser::OnLength(std::optional<int64_t> length, const FrameLimits& limits) {
@@ -143,13 +151,9 @@ Outcome RequestParser::OnLength(std::optional<int64_t> length, const FrameLimits
     return Fail(fmt::format("invalid bulk length: the limit is {} bytes, and {} for the request",
                             limits.argument_bytes, limits.request_bytes));
   }
-  oversized_ |= too_long;
-  // A request with too many arguments keeps its name, on which its refusal may have to act.
-  const bool skips = too_long || (oversized_ && request_.size() > 0) ||
-                     request_.bytes() + bytes_left_ > limits.room_bytes;
-  if (skips && !request_.oversized()) request_.Skip(oversized_);
+  if (too_long || request_.bytes() + bytes_left_ > limits.room_bytes) request_.Skip(too_long);
   if (!request_.skipped()) request_.Begin(bytes_left_);
-  refused_ = request_.oversized();
+  refused_ = too_long && !awaits_name_;
   return refused_ ? Outcome::kSkipped : Outcome::kIncomplete;
 }
 

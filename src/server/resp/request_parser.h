@@ -34,7 +34,8 @@ class RequestParser {
   enum class Outcome : uint8_t {
     kIncomplete,  // The input is used up.
     kRequest,     // request() is whole, and not empty.
-    kSkipped,     // A request is too large to keep. Only its name is kept.
+    kSkipped,     // A request is too large to keep. Only its name is kept, if that has come.
+    kNamed,       // request() is the name of one that was skipped before it came.
     kMalformed,   // See error(). The rest of the stream has no meaning.
     kHttp,        // Likewise. A web page can make a browser send this, with commands in the body.
   };
@@ -66,9 +67,9 @@ class RequestParser {
   size_t arguments_left_ = 0;
   size_t bytes_left_ = 0;  // Of the argument, or of its terminator.
   size_t declared_bytes_ = 0;
-  bool oversized_ = false;
-  bool refused_ = false;  // Parse has given kSkipped for this request, and discards its rest.
-  std::string line_;      // The start of a line whose end has not arrived.
+  bool awaits_name_ = false;  // Parse has given kSkipped for this request, and owes kNamed.
+  bool refused_ = false;      // Parse has given kSkipped for this request, and discards its rest.
+  std::string line_;          // The start of a line whose end has not arrived.
   Request request_;
   std::string error_;
 };

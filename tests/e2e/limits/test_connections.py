@@ -85,6 +85,15 @@ def test_too_large_a_request_is_refused_and_the_pipeline_goes_on(db, key, count,
     assert db.pipeline(["MULTI"], ("INCR", key), large, ["EXEC"])[-1].word == "EXECABORT"
 
 
+def test_too_many_arguments_are_refused_before_any_arrives_and_the_watch_still_fails(db, key):
+    head, _, rest = frame("WATCH", *[key] * 131_072).partition(b"\r\n")
+    db.send(head + b"\r\n")
+    assert "131072 arguments" in db.read().text
+    db.send(rest)
+    assert db.pipeline(["MULTI"], ("SET", key, 1), ["EXEC"])[:2] == ["OK", "QUEUED"]
+    assert db("GET", key) is None
+
+
 def test_http_is_dropped_before_it_can_write(db, node):
     db.send(b"PUT /page HTTP/1.1\r\nHost: localhost\r\n\r\nSET body 1\r\n")
     assert db.rest() == b""
