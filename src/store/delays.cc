@@ -10,11 +10,16 @@ Duration Delays::Next(bool hedged) {
   const Duration first = Draw();
   if (!hedged) return first;
   Duration delay = first;
+  Duration last_copy{};
+  int hedges = 0;
   const Duration patience = timer_.patience();
-  for (int64_t waits = 1; waits * patience < delay; waits *= 2) {
-    if (timer_.Spend(waits)) delay = std::min(first, waits * patience + Draw());
+  for (int64_t waits = 1; waits * patience < delay; waits = HedgeTimer::NextDue(waits)) {
+    if (!timer_.Spend(waits)) continue;
+    ++hedges;
+    last_copy = Draw();
+    delay = std::min(first, waits * patience + last_copy);
   }
-  timer_.Record(delay);
+  delay < first ? timer_.Record(last_copy, hedges) : timer_.Record(first);
   return delay;
 }
 

@@ -44,5 +44,18 @@ TEST(HedgeTimer, HedgesAreEarnedByAnswersAndFewAreSaved) {
   EXPECT_EQ(hedges_after(1000), 3);
 }
 
+TEST(HedgeTimer, HedgesCostNothingIfOneIsAnsweredInTheUsualTime) {
+  const auto hedges_left = [](Duration took) {
+    HedgeTimer timer({.most_saved = 3});
+    EXPECT_TRUE(timer.Spend() && timer.Spend());
+    timer.Record(took, 2);
+    int hedges = 0;
+    while (timer.Spend()) ++hedges;
+    return hedges;
+  };
+  EXPECT_EQ(hedges_left(100ms), 3);
+  EXPECT_EQ(hedges_left(1s), 1);
+}
+
 }  // namespace
 }  // namespace varve

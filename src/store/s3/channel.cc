@@ -137,20 +137,25 @@ Task<S3Answer> S3Channel::Attempt(const S3Request& request) {
   }
   S3Answer answer = co_await race.winner.future();
   if (answer.http.status == 0) endpoint_.LeaveIfSilent(start, Now());
-  if (hedged && !answer.passing()) timer.Record(Elapsed(start, Now()));
+  if (hedged && !answer.passing()) timer.Record(race.took, race.won_by_hedge ? race.hedges : 0);
   answer.resent = race.sent > 1 || answer.http.resent;
   co_return answer;
 }
 
 Task<> S3Channel::SendCopy(const S3Request& request, Race& race) {
-  ++race.sent;
+  const Instant start = Now();
+  const bool is_hedge = ++race.sent > 1;
   ++race.running;
   const absl::Cleanup ended = [&race] { --race.running; };
   S3Answer answer = S3Answer::Read(
       settings_, request,
       co_await loop_.Send(Sign(settings_, request, loop_.WallTime() + clock_error_)));
   if (answer.spoils_connection()) loop_.DropConnections();
-  if (race.running == 1 || !answer.passing()) race.winner.Set(std::move(answer));
+  if (race.decided || (race.running > 1 && answer.passing())) co_return;
+  race.decided = true;
+  race.took = Elapsed(start, Now());
+  race.won_by_hedge = is_hedge;
+  race.winner.Set(std::move(answer));
 }
 
 // A copy can stall or fail too. Each replaces the one before, so at most two share the link.
@@ -159,9 +164,11 @@ Task<> S3Channel::SendCopyIfSlow(const S3Request& request, Race& race, HedgeTime
   const Duration patience = timer.patience();
   TaskScope copy;
   // A pause of this process must not bring several copies at once.
-  for (int64_t waits = 1;; waits = 2 * std::max(waits, Elapsed(start, Now()) / patience)) {
+  for (int64_t waits = 1;;
+       waits = HedgeTimer::NextDue(std::max(waits, Elapsed(start, Now()) / patience))) {
     co_await SleepUntil(start + waits * patience);
     if (!timer.Spend(waits)) continue;
+    ++race.hedges;
     hedges.Add();
     copy.Cancel();
     copy.Spawn(SendCopy(request, race));

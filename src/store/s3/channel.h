@@ -62,6 +62,10 @@ class S3Channel {
     Promise<S3Answer> winner;
     int running = 0;
     int sent = 0;
+    int hedges = 0;  // The copies that a HedgeTimer has paid for.
+    bool decided = false;
+    bool won_by_hedge = false;
+    Duration took{};  // The winner's own time.
   };
 
   struct Waiter {
