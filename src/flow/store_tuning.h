@@ -85,10 +85,14 @@ struct StoreTuning {
   double window_shrink = 0.5;
   // What each other answer adds to it, while requests are waiting.
   double window_growth = 0.25;
-  // The concurrency settles where a store that throttles refuses about this share of the requests.
-  double throttled_share = 0.05;
-  // How long after a refusal the store still counts as throttling.
-  Duration throttle_memory = 1s;
+  // What each throttled request takes off, so that the concurrency settles where one in six is.
+  double throttle_cost = 1.5;
+  // A store that has throttled for `slower_for_good`, and even requests that come one at a time,
+  // may do so at any rate. Each of those multiplies that cost by this, down to the least.
+  double throttle_discount = 0.9;
+  double least_throttle_cost = 0.3;
+  // The discount ends when nothing has been throttled for this long.
+  Duration throttle_memory = 2s;
   // Once the oldest get of a small part has waited this long, the newest goes first. That gives up
   // on the old ones, so it is only for a line that could not be served in order and in time.
   Duration jammed_after = 2500ms;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "flow/store_tuning.h"
 
@@ -9,7 +10,8 @@ namespace varve {
 // How many requests to have at the store at once. It follows the time to an answer's first byte,
 // as LEDBAT does: a store that is distant but idle gets many, and one that has begun to queue gets
 // few. So when many nodes read at once, their gets wait in the nodes, and do not delay the log's
-// requests at the store. A store that throttles narrows it further, as far as one request.
+// requests at the store. A store that throttles narrows it further, as far as one request, unless
+// that proves to be no help.
 class Window {
  public:
   Window(size_t least, size_t most, const StoreTuning& tuning)
@@ -22,8 +24,7 @@ class Window {
 
   // `full` says whether the window was holding requests back.
   void Record(Instant now, Duration to_first_byte, bool full) {
-    ceiling_ += now > throttled_at_ + tuning_.throttle_memory ? tuning_.window_growth
-                                                              : tuning_.throttled_share;
+    ceiling_ += tuning_.window_growth;
     Learn(now, to_first_byte);
     if (to_first_byte > allowed_) {
       size_ = std::max(size_ - tuning_.window_shrink, least_);
@@ -33,8 +34,14 @@ class Window {
   }
 
   void RecordThrottled(Instant now) {
-    throttled_at_ = now;
-    ceiling_ = std::max(std::min(size_, ceiling_) - 1, 1.0);
+    if (now > std::exchange(throttled_at_, now) + tuning_.throttle_memory) {
+      throttled_since_ = now;
+      throttle_cost_ = tuning_.throttle_cost;
+    } else if (size() == 1 && now > throttled_since_ + tuning_.slower_for_good) {
+      throttle_cost_ =
+          std::max(throttle_cost_ * tuning_.throttle_discount, tuning_.least_throttle_cost);
+    }
+    ceiling_ = std::max(std::min(size_, ceiling_) - throttle_cost_, 1.0);
   }
 
  private:
@@ -57,6 +64,8 @@ class Window {
   double most_;
   double size_;
   double ceiling_ = most_;  // What throttling allows.
+  double throttle_cost_ = tuning_.throttle_cost;
+  Instant throttled_since_ = kLongAgo;
   Instant throttled_at_ = kLongAgo;
   Instant open_at_ = kLongAgo;  // When it was last wider than the least.
   int answers_ = 0;
