@@ -73,7 +73,10 @@ Task<Error> WatchStore(Store& store, bool tried_out, std::function<bool()> leadi
   for (Instant tried_at = Now();; co_await Sleep(kLookInterval)) {
     if (store.TakeRefusal() == Refusal::kKey)
       CO_RETURN_IF_ERROR(co_await OutwaitRefusal(store, key_renewed));
-    was_down = was_down || store.outage();
+    if (store.outage()) {
+      was_down = true;
+      continue;
+    }
     const Duration interval = tried_out && !was_down ? kTrialInterval : kRetryInterval;
     if (Now() < tried_at + interval || (tried_out && !leading())) continue;
 

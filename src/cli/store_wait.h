@@ -68,7 +68,7 @@ Result<T> BlameSettings(Store& store, Result<T> result) {
   return Error{ErrorCode::kInvalid, result.error().message};
 }
 
-// Awaits `attempt()`, and does so again for as long as it fails because the store is down, or
+// Awaits `attempt()`, and does so again for as long as it fails after a lapse of the store, or
 // with an error for which `may_pass` holds.
 template <typename T, typename Attempt>
 Task<Result<T>> OutwaitOutage(Store& store, Attempt attempt,
@@ -78,8 +78,9 @@ Task<Result<T>> OutwaitOutage(Store& store, Attempt attempt,
   Instant reported_at = kLongAgo;
   for (Backoff backoff(50ms, 250ms);; co_await backoff.Wait()) {
     std::ignore = store.TakeRefusal();
+    const uint64_t lapses = store.lapses();
     Result<T> result = co_await attempt();
-    const bool is_down = result.Is(ErrorCode::kUnavailable) && store.outage();
+    const bool is_down = result.Is(ErrorCode::kUnavailable) && store.lapses() != lapses;
     if (!is_down && (result.ok() || !may_pass || !may_pass(result.error()))) {
       if (reported_at != kLongAgo) {
         spdlog::info("the store answered after {:.1f} s", (Now() - began) / 1.0s);

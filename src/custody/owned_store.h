@@ -66,6 +66,7 @@ class OwnedStore : public Store {
     return store_.List(std::move(prefix), std::move(range), lane);
   }
   bool outage() const override { return store_.outage(); }
+  uint64_t lapses() const override { return store_.lapses(); }
   StoreLine client_line() const override { return store_.client_line(); }
   bool may_misplace() const override { return store_.may_misplace(); }
   std::optional<Timestamp> date() const override { return store_.date(); }

@@ -133,9 +133,11 @@ class Store {
   // power cut may undo a delete.
   virtual Future<Status> Delete(std::vector<std::string> names) = 0;
 
-  // Whether the latest requests failed in a way that may pass by itself: the store was unreachable,
-  // starting or too busy. A refusal, as of a wrong key, is no outage.
+  // Whether the store is down: for a while now, every request has found it unreachable or failing.
+  // One that throttles, or refuses a wrong key, is up.
   virtual bool outage() const { return false; }
+  // How many requests have failed for a cause that may pass by itself, as an outage or throttling.
+  virtual uint64_t lapses() const { return 0; }
 
   // The line that a small get in Lane::kClient would join.
   virtual StoreLine client_line() const { return {}; }

@@ -8,6 +8,7 @@
 
 #include "flow/hedge_timer.h"
 #include "store/s3/answer.h"
+#include "store/s3/outage_watch.h"
 #include "store/s3/signer.h"
 #include "store/s3/window.h"
 #include "tests/store/s3_servers.h"
@@ -617,6 +618,74 @@ TEST(S3Window, ClosesToOneWhileThrottledAndSoonOpensAgain) {
   EXPECT_EQ(window.size(), 1);
   for (int answer = 0; answer < 512; ++answer) window.Record(now + 2s, 60ms, true);
   EXPECT_EQ(window.size(), 128);
+}
+
+// The mean size, once it has settled, if the store throttles this share of so many gets at once.
+double MeanWindow(const std::function<double(size_t)>& throttled_share) {
+  constexpr int kRequests = 10'000;
+  Window window(8, 128, kTuning);
+  Instant now;
+  std::mt19937_64 random(1);  // NOLINT(cert-msc*)
+  double mean = 0;
+  for (int request = -kRequests; request < kRequests; ++request) {
+    if (std::bernoulli_distribution(throttled_share(window.size()))(random)) {
+      window.RecordThrottled(now);
+    }
+    window.Record(now += 1ms, 60ms, true);
+    if (request >= 0) mean += static_cast<double>(window.size()) / kRequests;
+  }
+  return mean;
+}
+
+TEST(S3Window, StaysOpenIfTheShareThatIsThrottledDoesNotFallWithIt) {
+  for (const double share : {0.1, 0.3, 0.5}) {
+    EXPECT_GT(MeanWindow([share](size_t) { return share; }), 64) << share;
+  }
+}
+
+TEST(S3Window, SettlesALittleAboveWhatTheStoreAllows) {
+  const auto past_twenty = [](size_t gets) {
+    return std::max(1 - (20 / static_cast<double>(gets)), 0.0);
+  };
+  EXPECT_NEAR(MeanWindow(past_twenty), 25, 5);
+}
+
+TEST(S3Outage, IsARunOfFailuresThatLasts) {
+  const S3Answer unreachable;
+  OutageWatch watch;
+  Instant now;
+  for (int round = 0; round < 10; ++round) {
+    watch.Note(unreachable, now += 1s);
+    watch.Note(unreachable, now += 50ms);
+    EXPECT_FALSE(watch.outage());
+    watch.Note({.http = {.status = 200}}, now);
+  }
+  watch.Note(unreachable, now += 1s);
+  watch.Note(unreachable, now += 1s);
+  EXPECT_TRUE(watch.outage());
+  watch.Note({.http = {.status = 404}, .code = "NoSuchKey"}, now);
+  EXPECT_FALSE(watch.outage());
+}
+
+TEST(S3Outage, IsNeverThrottling) {
+  const MockS3 server(Script{Response::Failure(503, "SlowDown")});
+  BlockingStore store = Connect();
+  EXPECT_TRUE(store.Get("a").Is(ErrorCode::kUnavailable));
+  EXPECT_FALSE(store.Wait(store.async().Exists("a", Lane::kClient)).ok());
+  EXPECT_FALSE(store.async().outage());
+  EXPECT_EQ(store.async().lapses(), 2);
+}
+
+TEST(S3, EveryStalledRequestIsOvertakenThoughOneInFourStalls) {
+  const MockS3 server([requests = 0](const MockS3::Request&) mutable {
+    return Response{++requests % 4 == 0 ? Response::kStall : 200, "bytes"};
+  });
+  BlockingStore store = Connect();
+  const uint64_t retries = CounterTotal("store_retries");
+  for (int get = 0; get < 150; ++get) {
+    ASSERT_EQ(store.Text("a"), "bytes");
+    ASSERT_EQ(CounterTotal("store_retries"), retries) << "get " << get << " timed out";
+  }
 }
 
 TEST(S3, WrongClockIsCorrectedFromTheStoresDate) {

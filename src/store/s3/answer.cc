@@ -16,13 +16,6 @@ bool IsOneOf(std::string_view code, std::initializer_list<std::string_view> code
   return std::ranges::find(codes, code) != codes.end();
 }
 
-// Each service behind S3 has its own words, and KMS sends its `ThrottlingException` in a 400.
-bool AsksToSlowDown(const S3Answer& answer) {
-  return answer.http.status == 429 || absl::StrContains(answer.code, "Throttl") ||
-         IsOneOf(answer.code, {"SlowDown", "RequestLimitExceeded", "BandwidthLimitExceeded",
-                               "TooManyRequestsException"});
-}
-
 // A full disk is a 507. MinIO's quota is a 400, and Ceph's a 403. When MinIO's disk fills part
 // way through an upload, it may pass on the system's words in a 500.
 bool IsFull(const S3Answer& answer) {
@@ -85,7 +78,7 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
     return "the store failed. A MinIO may have the object on a drive that is down. Bring that "
            "drive back, or replace it";
   }
-  if (AsksToSlowDown(answer)) return "the store is throttling requests";
+  if (answer.asks_to_slow_down()) return "the store is throttling requests";
   if (answer.spoils_connection()) return "the store gave up waiting for the request";
   if (code == kNotS3 && answer.http.status < 500) {
     return fmt::format("the endpoint {} does not speak S3 (AWS_ENDPOINT_URL)", endpoint);
@@ -155,7 +148,14 @@ bool S3Answer::may_mean_lost_directory() const {
   return MayBeMinio(server_kind) && code == "AccessDenied";
 }
 
-bool S3Answer::throttled() const { return http.status == 503 || AsksToSlowDown(*this); }
+bool S3Answer::throttled() const { return http.status == 503 || asks_to_slow_down(); }
+
+// Each service behind S3 has its own words, and KMS sends its `ThrottlingException` in a 400.
+bool S3Answer::asks_to_slow_down() const {
+  return http.status == 429 || absl::StrContains(code, "Throttl") ||
+         IsOneOf(code, {"SlowDown", "RequestLimitExceeded", "BandwidthLimitExceeded",
+                        "TooManyRequestsException"});
+}
 
 // After such a timeout MinIO keeps the connection open, and answers all else on it with a 499.
 bool S3Answer::spoils_connection() const { return code == "RequestTimeout" || http.status == 499; }

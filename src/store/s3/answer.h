@@ -23,8 +23,9 @@ struct S3Answer {
   bool ok() const { return http.status / 100 == 2 && code.empty(); }
   // Whether sending the same request again may go better.
   bool passing() const;
-  // Whether the store asks for fewer requests.
+  // Whether the store asks for fewer requests, or gives a 503 that may mean so.
   bool throttled() const;
+  bool asks_to_slow_down() const;
   // Whether MinIO gives this answer to an upload that fills its drives, among other failures.
   bool may_mean_full() const;
   // Whether MinIO gives this answer to an upload with a good key, if deletes of its last neighbours

@@ -25,10 +25,11 @@ constexpr int kMostDenials = 4;
 }  // namespace
 
 S3Channel::S3Channel(S3Settings settings, Endpoint& endpoint, ExpirySighting& expiry,
-                     const StoreTuning& tuning, Options options)
+                     OutageWatch& outages, const StoreTuning& tuning, Options options)
     : settings_(std::move(settings)),
       endpoint_(endpoint),
       expiry_(expiry),
+      outages_(outages),
       tuning_(tuning),
       options_(options),
       window_(options.bounds.least_concurrency.value_or(options.bounds.concurrency),
@@ -85,7 +86,7 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
     if (request.method == "PUT" && answer.may_mean_full() && ++failed_uploads > 1) {
       answer.drives_lack_room = co_await AskWhetherDrivesLackRoom();
     }
-    failing_ = answer.passing();
+    outages_.Note(answer, Now());
     if (answer.server_kind != ServerKind::kOther) server_kind_ = answer.server_kind;
     expiry_.Note(request.key, answer.http.expiration, Now());
     if (answer.throttled() && attempt == 1 && options_.yields) window_.RecordThrottled(Now());
@@ -95,6 +96,7 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
     const bool may_be_chance =
         request.method == "PUT" && answer.may_mean_lost_directory() && ++denials < kMostDenials;
     if (last || !(answer.passing() || may_be_chance)) {
+      if (answer.passing()) outages_.NoteLapse();
       if (answer.refusal() > refusal_) refusal_ = answer.refusal();
       co_return answer;
     }

@@ -9,6 +9,7 @@
 #include "store/line_gauge.h"
 #include "store/s3/answer.h"
 #include "store/s3/expiry.h"
+#include "store/s3/outage_watch.h"
 #include "store/s3/window.h"
 #include "store/store_clock.h"
 
@@ -33,7 +34,7 @@ class S3Channel {
     StoreClock* clock = nullptr;  // Each answer sets it.
   };
 
-  S3Channel(S3Settings settings, Endpoint& endpoint, ExpirySighting& expiry,
+  S3Channel(S3Settings settings, Endpoint& endpoint, ExpirySighting& expiry, OutageWatch& outages,
             const StoreTuning& tuning, Options options);
   ~S3Channel() { loop_.Stop(); }
 
@@ -41,8 +42,6 @@ class S3Channel {
   const S3Settings& settings() const { return settings_; }
   // All of a store's channels share it.
   const ExpirySighting& expiry() const { return expiry_; }
-  // Whether the last attempt to end failed in a way that may pass. Any thread may call.
-  bool failing() const { return failing_; }
   // As Store's. Any thread may call.
   Refusal TakeRefusal() { return refusal_.exchange(Refusal::kNone); }
   // Of the last answer that came from a known kind. Any thread may call.
@@ -87,6 +86,7 @@ class S3Channel {
   const S3Settings settings_;
   Endpoint& endpoint_;
   ExpirySighting& expiry_;
+  OutageWatch& outages_;
   const StoreTuning& tuning_;
   const Options options_;
   Window window_;
@@ -98,7 +98,6 @@ class S3Channel {
   HedgeTimer create_timer_{tuning_.hedge};
   Duration clock_error_{};  // How far the store's clock is ahead of ours.
   Instant warned_at_ = kLongAgo;
-  std::atomic<bool> failing_ = false;
   std::atomic<Refusal> refusal_ = Refusal::kNone;
   std::atomic<ServerKind> server_kind_ = ServerKind::kOther;
   HttpLoop loop_;

@@ -193,29 +193,31 @@ class S3Backend : public Backend {
   S3Backend(const S3Settings& settings, const StoreTuning& tuning)
       : tuning_(tuning),
         endpoint_(std::make_shared<Endpoint>(settings.scheme + "://" + settings.host)),
-        log_(settings, *endpoint_, expiry_, tuning_,
+        log_(settings, *endpoint_, expiry_, outages_, tuning_,
              {.bounds = tuning.log,
               .hedged = true,
               .quick_resends = true,
               .yields = false,
               .warns_of_locks = true,
               .clock = &clock_}),
-        log_looks_(settings, *endpoint_, expiry_, tuning_,
+        log_looks_(settings, *endpoint_, expiry_, outages_, tuning_,
                    {.bounds = tuning.log,
                     .hedged = true,
                     .quick_resends = true,
                     .yields = false,
                     .clock = &clock_}),
-        client_(settings, *endpoint_, expiry_, tuning_, {.bounds = tuning.client, .hedged = true}),
-        large_pieces_(settings, *endpoint_, expiry_, tuning_,
+        client_(settings, *endpoint_, expiry_, outages_, tuning_,
+                {.bounds = tuning.client, .hedged = true}),
+        large_pieces_(settings, *endpoint_, expiry_, outages_, tuning_,
                       {.bounds = tuning.large_pieces, .hedged = true}),
-        uploads_(settings, *endpoint_, expiry_, tuning_,
+        uploads_(settings, *endpoint_, expiry_, outages_, tuning_,
                  {.bounds = tuning.uploads, .hedged = true}),
-        bulk_uploads_(settings, *endpoint_, expiry_, tuning_, {.bounds = tuning.bulk_uploads}),
-        bulk_(settings, *endpoint_, expiry_, tuning_, {.bounds = tuning.bulk}) {
+        bulk_uploads_(settings, *endpoint_, expiry_, outages_, tuning_,
+                      {.bounds = tuning.bulk_uploads}),
+        bulk_(settings, *endpoint_, expiry_, outages_, tuning_, {.bounds = tuning.bulk}) {
     while (pieces_.size() < tuning.piece_threads) {
       channels_.push_back(&pieces_.emplace_back(
-          settings, *endpoint_, expiry_, tuning_,
+          settings, *endpoint_, expiry_, outages_, tuning_,
           S3Channel::Options{.bounds = tuning.pieces, .hedged = true, .newest_first = true}));
     }
   }
@@ -266,10 +268,8 @@ class S3Backend : public Backend {
     Run(bulk_, std::move(reply), DeleteObjects, std::move(names));
   }
 
-  bool outage() const override {
-    return log_.failing() || log_looks_.failing() || client_.failing() || bulk_.failing() ||
-           bulk_uploads_.failing();
-  }
+  bool outage() const override { return outages_.outage(); }
+  uint64_t lapses() const override { return outages_.lapses(); }
   StoreLine client_line() const override { return pieces_.front().line().Read(); }
   bool may_misplace() const override { return MayBeMinio(server_kind()); }
   bool may_round_dates_up() const override { return server_kind() == ServerKind::kAmazon; }
@@ -341,6 +341,7 @@ class S3Backend : public Backend {
   const StoreTuning tuning_;
   const std::shared_ptr<Endpoint> endpoint_;
   ExpirySighting expiry_;
+  OutageWatch outages_;
   StoreClock clock_;
   UploadRate bulk_rate_{tuning_};
   UploadTurns bulk_turns_{tuning_, tuning_.least_turn_bytes};
