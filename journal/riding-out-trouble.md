@@ -24,3 +24,18 @@ With 10% of requests refused whatever their rate, 32 clients' uncached reads fel
 Three changes to the copies of slow requests were made together, and not timed apart. A copy that is answered promptly gives back what its request paid. The timer learns from the winning copy's own
 time, since the wait before it would feed on itself. And copies go at 1, 2, 3, 4, 6 and 9 times the patience, where they doubled: by arithmetic, one request in 10,000 would else still wait eight times its patience,
 and a busy log sends that many in a minute.
+
+## A crowd
+
+1,000 TLS clients arrive at one thread together. Each gives up after 1 s, and tries again at once. The key is RSA 4096, at 4.6 ms a signature, so that so few stand for many. Each row is one run, and adds to the one before.
+
+| Design | In after 30 s | Longest `PING` of a client that was in |
+| --- | --- | --- |
+| Handshakes in order of arrival | 3 | 1.2 s |
+| A line that drops clients which have closed, lets in four a turn, and the newest first when it is long | 88 | 0.5 s |
+| While it is long, handshakes take only half of the time | All, after 19 s | 0.5 s |
+
+We had thought that the newest in the line was new. But the loop accepts 32 sockets a turn, and each turn held four handshakes. So the line had only moved to the kernel, where it keeps its order.
+A socket joins the line only when its hello has come, or a crowd that connects first and speaks later would pass it.
+
+The reads of a client that has closed are still served. A close cannot be told from the half close of a client that waits, until a reply meets a reset.

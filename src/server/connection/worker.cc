@@ -31,9 +31,18 @@ Worker::Worker(Service& service)
   tasks_.Spawn(WatchMemory());
 }
 
-Worker::~Worker() { service_.connections -= connections_.size(); }
+Worker::~Worker() { service_.connections -= connections_.size() + handshakes_.Clear(); }
 
 void Worker::Adopt(Descriptor socket, Instant since) {
+  if (!service_.options.tls) return Open(std::move(socket), since);
+  // No request comes before the handshake, so none grows stale in the line.
+  handshakes_.Join(std::move(socket), [this, since](Descriptor let_in, Duration waited) {
+    if (let_in.valid()) return Open(std::move(let_in), since + waited);
+    --service_.connections;
+  });
+}
+
+void Worker::Open(Descriptor socket, Instant since) {
   pauses_.Check();
   auto owned = std::make_unique<Connection>(*this, std::move(socket));
   Connection* connection = owned.get();
@@ -44,6 +53,7 @@ void Worker::Adopt(Descriptor socket, Instant since) {
 }
 
 void Worker::Drain(Instant deadline, Promise<Done> done) {
+  service_.connections -= handshakes_.Clear();
   if (connections_.empty()) done.Set({});
   drained_ = std::move(done);
   for (const auto& [connection, owner] : connections_) connection->Drain();

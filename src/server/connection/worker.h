@@ -9,6 +9,7 @@
 #include "net/event_loop.h"
 #include "server/commands/read_pool.h"
 #include "server/connection/backlog_queue.h"
+#include "server/connection/handshake_line.h"
 #include "server/connection/pause_watch.h"
 #include "server/service.h"
 #include "session/gateway.h"
@@ -38,6 +39,7 @@ class Worker {
   void Destroy(Connection& connection);
 
  private:
+  void Open(Descriptor socket, Instant since);
   void OnPause(Duration length, bool is_long);
   Task<> EndDrain(Instant answer_by);
   Task<> Patrol();
@@ -53,6 +55,7 @@ class Worker {
   ReadPool read_pool_;
   PauseWatch pauses_;
   BacklogQueue backlog_;
+  HandshakeLine handshakes_;
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections_;
   std::optional<Promise<Done>> drained_;
   Instant last_warning_ = kLongAgo;

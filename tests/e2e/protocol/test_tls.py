@@ -293,6 +293,29 @@ def test_a_client_past_the_limit_is_told_why(secured):
     assert wait_until(answer).text == "ERR max number of clients reached"
 
 
+def test_no_handshake_is_made_with_a_client_that_has_gone(secured):
+    cluster, context = secured
+    [node] = cluster.nodes
+    outgoing = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname="127.0.0.1").do_handshake()
+    hello = outgoing.read()
+
+    def is_answered(client):
+        with client, contextlib.suppress(ConnectionResetError):
+            return client.recv(1) != b""
+        return False
+
+    node.pause()
+    crowd = [socket.create_connection(("127.0.0.1", node.port), PATIENCE) for _ in range(100)]
+    for client in crowd:
+        client.sendall(hello)
+    for client in crowd[::2]:
+        client.shutdown(socket.SHUT_WR)
+    node.resume()
+    assert [is_answered(client) for client in crowd] == [False, True] * 50
+
+
 def test_a_hello_that_goes_on_is_refused(secured, connect):
     wire = connect(secured[0].leader())
     wire.socket.settimeout(20)
