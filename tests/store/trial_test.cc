@@ -42,7 +42,9 @@ class Trial : public testing::Test {
       if (request.target.find("list-type") != std::string::npos) return Listing();
       if (request.target.starts_with("/minio/")) return Response{404};
       if (request.target.ends_with("?lifecycle=")) return rules_;
-      if (request.target.ends_with("?versioning=")) return versioning_;
+      if (request.target.ends_with("?versioning=")) {
+        return std::exchange(first_versioning_, std::nullopt).value_or(versioning_);
+      }
       if (request.method == "GET") return Response{200, objects_.at(key)};
       if (request.method == "HEAD") return Response{objects_.contains(key) ? head_status_ : 404};
       if (request.method == "DELETE") return Response{204};
@@ -75,6 +77,7 @@ class Trial : public testing::Test {
   std::map<std::string, std::string> objects_;
   Response rules_ = Response::Failure(403, "AccessDenied");
   Response versioning_ = Response::Failure(403, "AccessDenied");
+  std::optional<Response> first_versioning_;
   std::string deletes_;
   int head_status_ = 200;  // For an object that exists.
   std::string said_to_sync_;
@@ -204,6 +207,15 @@ TEST_F(Trial, RefusesVersionsThatAnUnknownServerKeepsButDoesNotName) {
   EXPECT_EQ(Verdict(naming_versions), "OK");
   name_ = "AmazonS3";
   EXPECT_EQ(Verdict(), "OK");
+}
+
+TEST_F(Trial, AsksAgainAboutVersioningIfItsClockWasWrong) {
+  said_to_sync_ = "yes";
+  name_ = "nginx";
+  first_versioning_ = Response::Failure(403, "RequestTimeTooSkewed");
+  versioning_ = {200,
+                 "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"};
+  EXPECT_THAT(Verdict(), HasSubstr("Suspend its versioning"));
 }
 
 TEST_F(Trial, OutlastsConflictsThatS3AsksItToRetry) {

@@ -103,18 +103,17 @@ S3Answer S3Answer::Read(const S3Settings& settings, const S3Request& request,
   if (!response.ok()) return {.message = response.error().message};
   S3Answer answer{.http = *std::move(response)};
   answer.server_kind = KindOf(answer.http, settings);
-  // A key that may not ask these can still read and write, so their errors are no refusal of it.
-  if (!request.server_path.empty() || request.query.contains("lifecycle") ||
-      request.query.contains("versioning")) {
-    return answer;
-  }
+  // A key need not be allowed MinIO's own API, so its errors are no refusal of the key.
+  if (!request.server_path.empty()) return answer;
   if (request.method == "HEAD") {
     answer.code = answer.http.error_code;
     return answer;
   }
   const Bytes& body = answer.http.body;
   const bool is_get = request.method == "GET";
-  if (answer.ok() && (is_get ? !request.key.empty() : body.empty())) return answer;
+  const bool of_setting =
+      request.query.contains("lifecycle") || request.query.contains("versioning");
+  if (answer.ok() && (of_setting || (is_get ? !request.key.empty() : body.empty()))) return answer;
 
   // Even a 200 can hold an error, or broken XML, and a batched delete's holds one for each key.
   pugi::xml_document document;
@@ -128,6 +127,8 @@ S3Answer S3Answer::Read(const S3Settings& settings, const S3Request& request,
   } else if (!answer.ok() || !parsed || result.empty()) {
     answer.code = kNotS3;
   }
+  // A key that may not ask for the bucket's settings can still read and write.
+  if (of_setting && answer.code == "AccessDenied") answer.code.clear();
   return answer;
 }
 

@@ -172,7 +172,9 @@ Result<DriveReport> ReportUnlisted(ServerKind kind, const S3Answer& health, cons
 Task<Result<bool>> AskVersioning(S3Channel& channel, bool is_minio) {
   const S3Request request{.method = "GET", .query = {{"versioning", ""}}};
   const S3Answer answer = co_await channel.Call(request);
-  if (answer.passing()) co_return answer.Explain(channel.settings(), request);
+  if (answer.passing() || answer.refusal() != Refusal::kNone) {
+    co_return answer.Explain(channel.settings(), request);
+  }
   pugi::xml_document document;
   document.load_buffer(answer.http.body.data(), answer.http.body.size());
   const pugi::xml_node setting = document.child("VersioningConfiguration");
