@@ -12,6 +12,8 @@ Cost: if a leader dies within a second of a leap of its wall clock, dates are re
 
 **Fix.** A successor takes the word only if the leader's wall clock neither leapt nor came into dispute afterwards. Otherwise [the batch is in doubt](../dates-in-doubt.md).
 
+**A leader that lived** had a like fault, which 1 seed found. It showed a batch from the end of the freeze, though the store held it up for longer. It now counts both.
+
 **What is left,** on paper. If that clock was in dispute already, the log holds no reading of it that could show the freeze.
 
-**Test.** `ConfirmedAtAThaw`.
+**Tests.** `ConfirmedAtAThaw` and `ExactDates.CountBothAFreezeAndTheStallThatFollowsIt`.

@@ -67,12 +67,10 @@ Duration Blur(const UndatedBatch& batch, Timestamp last) {
   return batch.in_doubt_until.value_or(last) - last;
 }
 
-// The earliest date from which a batch may be shown if nothing says when it was confirmed. LATEST
-// reads may have lacked it until this node applied it.
-Timestamp ShownFrom(const UndatedBatch& batch, const Stamping& own, WallReading now) {
-  const Duration since = Elapsed(batch.applied_at, now.at);
-  const Timestamp applied = now.date - since + since / kGainDivisor;
-  return applied + (own.last - own.first) + kClockGrain - kLongestUnderWay;
+// The earliest date that may show a batch which LATEST reads may have lacked until `applied`. A
+// line may show it from its first commit, which was made `open` before its close.
+Timestamp ShownFrom(Timestamp applied, Duration open) {
+  return applied + open + kClockGrain - kLongestUnderWay;
 }
 
 // Their leader's clock may have stood still unnoticed, so it gives only lower bounds. A batch was
@@ -124,7 +122,10 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
     later = {closed_by, date, batch.closed.steady()};
     // As under a leader that lives, a dispute reaches back to all that is not settled.
     disputed |= !bounds.empty() && bounds.front().disputed;
-    const Timestamp shown_from = batch.in_doubt_until ? ShownFrom(batch, *own, now) : date;
+    const Duration in_effect = Elapsed(batch.applied_at, now.at);
+    const Timestamp applied = now.date - in_effect + in_effect / kGainDivisor;
+    const Timestamp shown_from =
+        batch.in_doubt_until ? ShownFrom(applied, own->last - own->first) : date;
     bounds.push_front({own->first, own->last, std::max({closed_by, date, shown_from}) - own->last,
                        landed - own->last, disputed,
                        shown_from > date ? Blur(batch, own->last) : 0s});
@@ -166,6 +167,7 @@ std::optional<Stamping> WallReadings::Close(Timestamp first, Timestamp last, Wal
 
 void WallReadings::Confirm(WallReading now) {
   Note(now);
+  bool follows_commit = false;
   // Later batches cannot take effect before this one, and may be dated without a confirmation.
   for (size_t back = std::min(unconfirmed_.size(), unsettled_.size()); back > 0; --back) {
     BatchDates& batch = unsettled_[unsettled_.size() - back];
@@ -175,6 +177,12 @@ void WallReadings::Confirm(WallReading now) {
     const Duration delay =
         std::clamp(Corrected(now).date - closed, passed - Tolerance(passed), passed);
     batch.acknowledged_after = closed + delay - batch.last;
+    // But if it was a freeze, reads have lacked the batch for that long too.
+    follows_commit |= batch.first < batch.last;
+    if (follows_commit && leapt_at_ > closed_at) {
+      const Timestamp shown_from = ShownFrom(Corrected(now).date, batch.last - batch.first);
+      batch.sent_by = std::max(batch.sent_by, shown_from - batch.last);
+    }
     if (back == unconfirmed_.size() && passed > kLongestUnderWay) {
       late_.push_back({batch.last, delay});
     }

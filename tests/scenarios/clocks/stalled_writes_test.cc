@@ -214,6 +214,19 @@ TEST_P(ConfirmedAtAThaw, AWriteIsNotShownFromBeforeTheFreezeIfItsLeaderDiesSoonA
   EXPECT_THAT(node.Get("k", When::Ago(TrueDate() - date)), AnyOf("old", "ERR"));
 }
 
+TEST_F(ExactDates, CountBothAFreezeAndTheStallThatFollowsIt) {
+  TestNode& node = AddNodes(1);
+  const Timestamp date = LandLate(20ms, [&] {
+    node.FreezeWithClock();
+    cluster_.RunFor(3s);
+    node.Thaw();
+    cluster_.RunFor(1500ms);
+    EXPECT_EQ(node.Get("k"), "old");
+  });
+  EXPECT_THAT(node.Get("k", When::Date(date + 4500ms - kTooSoon)), AnyOf("old", "ERR"));
+  EXPECT_EQ(node.Get("k", When::Date(date + 4600ms)), "new");
+}
+
 INSTANTIATE_TEST_SUITE_P(WallClockStops, ConfirmedAtAThaw, testing::Bool());
 
 // The leader stops answering its followers a lease into the stall, and gives up only after 8 s.
