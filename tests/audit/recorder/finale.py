@@ -1,10 +1,12 @@
 """What follows the faults: the loss of everything but the store, and then damage to the store."""
 
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import islice
 from signal import SIGKILL, SIGTERM
+from subprocess import CompletedProcess
 
 from rig.processes import wait_for
 
@@ -58,16 +60,21 @@ def restore_backup(world: World, cluster: Cluster, tools: ToolUser) -> None:
 
 
 def _take_over_backups(restored: Client, cluster: Cluster, tools: ToolUser) -> None:
-    def back_up(*hosts: str) -> int:
-        return cluster.tool("backup", "--to", tools.backups, *cluster.reach(*hosts)).returncode
+    def back_up(hosts: list[str], *options: str) -> CompletedProcess:
+        return cluster.tool("backup", "--to", tools.backups, *cluster.reach(*hosts), *options)
 
     def files() -> set[str]:
         return {str(path) for path in tools.backups.rglob("*") if path.is_file()}
 
-    code = back_up(restored.world.hosts[SPARE])
+    spare, before = [restored.world.hosts[SPARE]], files()
+    unasked = back_up(spare)
+    outcome = [unasked.returncode, sorted(before ^ files())]
+    examples.note(restored, "owners", "the restored cluster, without the option", [2, []], outcome)
+    advice = re.search(r"--take-over \w+", unasked.stderr)
+    code = back_up(spare, *(advice[0].split() if advice else [])).returncode
     examples.note(restored, "owners", "the restored cluster", 0, code)
     before = files()
-    outcome = [back_up(), sorted(before ^ files())]
+    outcome = [back_up([]).returncode, sorted(before ^ files())]
     examples.note(restored, "owners", "the first cluster, and what it changed", [2, []], outcome)
 
 
