@@ -27,7 +27,7 @@ class StateCursor final : public RowCursor {
   void Settle() {
     while (!versions_->waiting() && !versions_->done()) {
       row_ = versions_->row();
-      if (row_.ts <= ts_ && row_.kind != RowKind::kDelete) {
+      if (PresentAt(row_, ts_)) {
         state_ = State::kOnRow;
         return;
       }

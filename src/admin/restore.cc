@@ -89,8 +89,8 @@ Task<Result<StoredRows>> ReadRows(RowCursor& cursor) {
     const RowView& row = cursor.row();
     batch.rows.push_back({batch.Copy(row.key), row.ts, row.kind, batch.Copy(row.payload)});
     bytes += sizeof(row) + row.key.size() + row.payload.size();
-    if (row.kind != RowKind::kPointer) continue;
-    CO_ASSIGN_OR_RETURN(pointers.emplace_back(), DecodeBlobPointer(row.payload));
+    if (!IsPointer(row.kind)) continue;
+    CO_ASSIGN_OR_RETURN(pointers.emplace_back(), DecodeBlobPointer(row.body()));
     bytes += pointers.back().value_size;
   }
   co_return stored;
@@ -101,9 +101,10 @@ Task<Result<RowBatch>> WithValues(const Storage& storage, StoredRows stored) {
   RowBatch batch = std::move(stored.batch);
   auto value = values.begin();
   for (RowView& row : batch.rows) {
-    if (row.kind != RowKind::kPointer) continue;
+    if (!IsPointer(row.kind)) continue;
     CO_ASSIGN_OR_RETURN(std::string bytes, std::move(*value++));
-    row = {row.key, row.ts, RowKind::kInline, batch.Keep(Bytes(std::move(bytes)))};
+    row = {row.key, row.ts, KindOf(row.header(), /*is_pointer=*/false),
+           batch.Keep(Bytes(PayloadOf(row.header(), std::move(bytes))))};
   }
   co_return batch;
 }

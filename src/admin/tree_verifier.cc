@@ -29,7 +29,7 @@ Task<Status> Settle(Overlap<Status>& checks, bool all = false) {
 Task<Status> TreeVerifier::CheckTree(const Tree& tree, std::string manifest) {
   std::vector<const TableInfo*> tables;
   uint64_t bytes = 0;
-  for (const Space space : {Space::kRows, Space::kTokens}) {
+  for (const Space space : kSpaces) {
     for (const Run& run : tree.runs(space)) {
       for (const TableInfo& table : run.tables) {
         if (tables_seen_.contains(table.id)) continue;
@@ -78,8 +78,8 @@ Task<Status> TreeVerifier::ReadTable(const TableInfo& table) {
     if (cursor->waiting()) CO_RETURN_IF_ERROR(co_await cursor->Load());
     if (cursor->done()) break;
     summary.Add(cursor->row());
-    if (cursor->row().kind != RowKind::kPointer) continue;
-    CO_RETURN_IF_ERROR(QueueValue(cursor->row().payload));
+    if (!IsPointer(cursor->row().kind)) continue;
+    CO_RETURN_IF_ERROR(QueueValue(cursor->row().body()));
     CO_RETURN_IF_ERROR(co_await CheckQueuedValues(false));
   }
   report_.rows += rows;

@@ -369,8 +369,8 @@ class Verifier {
     if (batch->checkpoint) committed_ = batch->checkpoint;
     for (const Verdict& verdict : batch->verdicts) {
       for (const Mutation& mutation : verdict.mutations) {
-        if (mutation.kind != RowKind::kPointer) continue;
-        RETURN_IF_ERROR(trees_.QueueValue(mutation.payload));
+        if (!IsPointer(mutation.kind)) continue;
+        RETURN_IF_ERROR(trees_.QueueValue(mutation.At({}).body()));
       }
     }
     return kOk;

@@ -15,10 +15,8 @@ namespace {
 
 Counter written_bytes("compaction_written_bytes", "Bytes of tables that compaction wrote");
 
-constexpr std::array kSpaces = {Space::kRows, Space::kTokens};
-
-auto IsExpired(const ClusterState& state) {
-  return [&state](const TableInfo& table) { return TokensHaveExpired(table, state.token_horizon); };
+auto IsExpired(Space space, const ClusterState& state) {
+  return [space, &state](const TableInfo& table) { return HasExpired(table, space, state); };
 }
 
 StorageTuning TuningFor(const Checkpoint& checkpoint, Room room, uint64_t most_bytes = kAnyBytes) {
@@ -126,14 +124,15 @@ Backlog BacklogOf(const Checkpoint& checkpoint, Room room) {
   const Tree& tree = checkpoint.manifest().tree;
   const ClusterState& state = checkpoint.manifest().cut.state;
   const StorageTuning& tuning = checkpoint.storage().tuning;
-  const auto has_expired = [&](const Run& run) {
-    return std::ranges::any_of(run.tables, IsExpired(state));
-  };
   Backlog backlog;
-  // Expired tokens go with any step, and cost no writing.
-  backlog[Chore::kMerge] = BytesToMerge(tree.row_runs, tuning) +
-                           BytesToMerge(tree.token_runs, tuning) +
-                           (std::ranges::any_of(tree.token_runs, has_expired) ? 1 : 0);
+  for (const Space space : kSpaces) {
+    const auto has_expired = [&](const Run& run) {
+      return std::ranges::any_of(run.tables, IsExpired(space, state));
+    };
+    // Expired tables go with any step, and cost no writing.
+    backlog[Chore::kMerge] += BytesToMerge(tree.runs(space), tuning) +
+                              (std::ranges::any_of(tree.runs(space), has_expired) ? 1 : 0);
+  }
   if (const auto purge =
           NextPurge(tree, state.horizon, TuningFor(checkpoint, room), room, kAnyBytes)) {
     backlog[Chore::kPurge] = purge->backlog_bytes;
@@ -143,9 +142,7 @@ Backlog BacklogOf(const Checkpoint& checkpoint, Room room) {
 }
 
 bool CompactionIsBehind(const Checkpoint& checkpoint) {
-  const Tree& tree = checkpoint.manifest().tree;
-  return std::max(tree.row_runs.size(), tree.token_runs.size()) >
-         2 * checkpoint.storage().tuning.runs;
+  return checkpoint.manifest().tree.most_runs() > 2 * checkpoint.storage().tuning.runs;
 }
 
 bool DrainHasStalled(const Checkpoint& checkpoint) {
@@ -159,26 +156,30 @@ Task<Result<TreeEdit>> Compact(Job job) {
   Tree tree = base.tree;
   TreeEdit edit;
 
-  for (Run& run : tree.token_runs) {
-    if (std::erase_if(run.tables, IsExpired(base.cut.state)) > 0) {
-      REACHED("compaction.tokens_expired");
+  for (const Space space : kSpaces) {
+    if (KeepsVersions(space)) continue;
+    for (Run& run : tree.runs(space)) {
+      if (std::erase_if(run.tables, IsExpired(space, base.cut.state)) > 0) {
+        REACHED("compaction.tokens_expired");
+      }
     }
+    RemoveEmptyRuns(tree.runs(space));
   }
-  RemoveEmptyRuns(tree.token_runs);
   CO_RETURN_IF_ERROR(ChooseBlobs(job, tree, edit));
 
   Rewriter rewriter(job, tuning, tree.blobs.Draining());
   for (const Space space : kSpaces) SinkTables(tree.runs(space), tuning);
   CO_RETURN_IF_ERROR(co_await DoChore(job, rewriter, tree, edit));
-  if (const std::optional<Merge> merge = NextMerge(tree.token_runs, tuning);
-      merge && MayDo(job, Chore::kMerge)) {
-    CO_RETURN_IF_ERROR(
-        co_await Advance(*job.base, rewriter, Space::kTokens, tree.token_runs, *merge));
-  }
   for (const Space space : kSpaces) {
     std::vector<Run>& runs = tree.runs(space);
+    // The chore was the users' rows' step. The other spaces are only ever merged.
+    if (space != Space::kRows && MayDo(job, Chore::kMerge)) {
+      if (const std::optional<Merge> merge = NextMerge(runs, tuning)) {
+        CO_RETURN_IF_ERROR(co_await Advance(*job.base, rewriter, space, runs, *merge));
+      }
+    }
     RemoveEmptyRuns(runs);
-    edit.runs(space) = {.replaced = base.tree.runs(space).size(), .replacements = std::move(runs)};
+    edit.runs[space] = {.replaced = base.tree.runs(space).size(), .replacements = std::move(runs)};
   }
   CO_ASSIGN_OR_RETURN(edit.blobs, co_await rewriter.Finish(written_bytes));
   co_await CheckNewSamples(job.base->storage(), base.tree, rewriter.sample_keys(), edit);

@@ -15,10 +15,6 @@ std::unique_ptr<RowCursor> Merged(const Generations& sealed, Space space) {
   return NewMergingCursor(std::move(cursors));
 }
 
-Rewrite RowsOf(std::unique_ptr<RowCursor> cursor, Space space, const Tree& base, const Cut& cut) {
-  return {space, std::move(cursor), RowFilter(space, cut.state, !base.runs(space).empty())};
-}
-
 absl::flat_hash_set<uint64_t> HashesOfLiveSamples(const Job& job) {
   absl::flat_hash_set<uint64_t> hashes;
   for (const std::string& key : job.coming_sample_keys) hashes.insert(SampleHash(key));
@@ -31,8 +27,7 @@ absl::flat_hash_set<uint64_t> HashesOfLiveSamples(const Job& job) {
 
 // With no tuning given, tables grow with what has been written.
 Task<Result<TreeEdit>> WriteRuns(Job job, std::optional<StorageTuning> tuning,
-                                 std::unique_ptr<RowCursor> new_rows,
-                                 std::unique_ptr<RowCursor> new_tokens, Cut cut) {
+                                 BySpace<std::unique_ptr<RowCursor>> added, Cut cut) {
   const Tree& base = job.base->manifest().tree;
   const absl::flat_hash_set<uint64_t> sampled = HashesOfLiveSamples(job);
   // A draining blob's ticket closed before the base's cut, so no row here points to one.
@@ -40,20 +35,21 @@ Task<Result<TreeEdit>> WriteRuns(Job job, std::optional<StorageTuning> tuning,
   if (!tuning) rewriter.uploader().ScaleTablesFrom(Extent::Of(base));
   TreeEdit edit;
 
-  Rewrite rows = RowsOf(std::move(new_rows), Space::kRows, base, cut);
-  rows.on_read = [&](const RowView& row) -> Status {
+  const auto note_row = [&](const RowView& row) -> Status {
     const uint64_t hash = SampleHash(row.key);
     if (sampled.contains(hash)) edit.overwritten[hash] = row.ts;  // The oldest comes last.
-    if (row.kind == RowKind::kPointer) {
-      ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
+    if (IsPointer(row.kind)) {
+      ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.body()));
       rewriter.ledger().Add(pointer);
     }
     return kOk;
   };
-  CO_ASSIGN_OR_RETURN(edit.rows.added.tables, co_await rewriter.Write(std::move(rows)));
-  CO_ASSIGN_OR_RETURN(
-      edit.tokens.added.tables,
-      co_await rewriter.Write(RowsOf(std::move(new_tokens), Space::kTokens, base, cut)));
+  for (const Space space : kSpaces) {
+    Rewrite rewrite{space, std::move(added[space]),
+                    RowFilter(space, cut.state, !base.runs(space).empty())};
+    if (space == Space::kRows) rewrite.on_read = note_row;
+    CO_ASSIGN_OR_RETURN(edit.runs[space].added.tables, co_await rewriter.Write(std::move(rewrite)));
+  }
   CO_ASSIGN_OR_RETURN(edit.blobs, co_await rewriter.Finish(written_bytes));
   co_return edit;
 }
@@ -64,14 +60,15 @@ Task<Result<TreeEdit>> Flush(Job job, Generations sealed, Cut cut) {
   Extent extent = Extent::Of(job.base->manifest().tree);
   for (const auto& generation : sealed) extent.Add(*generation, job.base->storage().tuning);
   const StorageTuning tuning = Scaled(job.base->storage().tuning, extent, job.room);
-  co_return co_await WriteRuns(std::move(job), tuning, Merged(sealed, Space::kRows),
-                               Merged(sealed, Space::kTokens), std::move(cut));
+  BySpace<std::unique_ptr<RowCursor>> added;
+  for (const Space space : kSpaces) added[space] = Merged(sealed, space);
+  co_return co_await WriteRuns(std::move(job), tuning, std::move(added), std::move(cut));
 }
 
 Task<Result<TreeEdit>> FlushRows(Job job, std::unique_ptr<RowCursor> new_rows,
                                  std::unique_ptr<RowCursor> new_tokens, Cut cut) {
-  return WriteRuns(std::move(job), std::nullopt, std::move(new_rows), std::move(new_tokens),
-                   std::move(cut));
+  return WriteRuns(std::move(job), std::nullopt,
+                   ForEachSpace(std::move(new_rows), std::move(new_tokens)), std::move(cut));
 }
 
 }  // namespace varve

@@ -115,7 +115,7 @@ Task<Status> MergeSlice(const Checkpoint& base, Rewriter& rewriter, Space space,
   const Storage& storage = base.storage();
   const std::span<Run> upper = runs.first(runs.size() - 1);
   const ClusterState& state = base.manifest().cut.state;
-  const Timestamp horizon = space == Space::kRows ? state.horizon : state.token_horizon;
+  const Timestamp horizon = HorizonOf(space, state);
   Tables kept;
   std::deque<Tables> read;
   const auto to_read = [&](std::span<const TableInfo> tables) -> const Tables& {

@@ -55,7 +55,7 @@ Task<> CheckNewSamples(const Storage& storage, const Tree& base, const SampleKey
   ForEachSample(base.row_runs, [&](const TableInfo& /*table*/, const RowSample& sample) {
     if (drawn.contains(sample.key_hash)) known.emplace(sample.key_hash, sample.ts);
   });
-  const std::vector<Run>& runs = edit.rows.replacements;
+  const std::vector<Run>& runs = edit.runs[Space::kRows].replacements;
   for (auto run = runs.begin(); run != runs.end(); ++run) {
     std::vector<std::string> keys;
     ForEachSample(std::span(run, 1), [&](const TableInfo& /*table*/, const RowSample& sample) {

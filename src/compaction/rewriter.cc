@@ -42,8 +42,8 @@ Status Rewriter::Pass(const RowView& row, Rewrite& rewrite, RunWriter& writer) {
   if (rewrite.filter.Keeps(row)) {
     if (rewrite.space == Space::kRows) return mover_.Add(row, writer);
     writer.Add(row);
-  } else if (row.kind == RowKind::kPointer) {
-    ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
+  } else if (IsPointer(row.kind)) {
+    ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.body()));
     ledger_.Remove(pointer);
   }
   return kOk;

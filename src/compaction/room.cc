@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compaction/row_sampler.h"
+#include "layers/space_rule.h"
 
 namespace varve {
 namespace {
@@ -18,7 +19,7 @@ constexpr uint64_t kMostScarceStepBytes = 128 * kMiB;
 
 Extent Extent::Of(const Tree& tree) {
   Extent extent{.manifest = tree.blobs.size() * sizeof(BlobInfo)};
-  for (const Space space : {Space::kRows, Space::kTokens}) {
+  for (const Space space : kSpaces) {
     for (const Run& run : tree.runs(space)) {
       (space == Space::kRows ? extent.row_tables : extent.token_tables) += run.bytes();
       uint64_t largest = 0;
@@ -78,14 +79,13 @@ uint64_t StepBytes(const Extent& extent, const StorageTuning& tuning) {
 
 double GarbageBytes(const Tree& tree, const ClusterState& state) {
   double bytes = 0;
-  for (const Run& run : tree.row_runs) {
-    for (const TableInfo& table : run.tables) {
-      bytes += DeadShare(table, state.horizon) * static_cast<double>(table.size + table.blob_bytes);
-    }
-  }
-  for (const Run& run : tree.token_runs) {
-    for (const TableInfo& table : run.tables) {
-      if (TokensHaveExpired(table, state.token_horizon)) bytes += static_cast<double>(table.size);
+  for (const Space space : kSpaces) {
+    for (const Run& run : tree.runs(space)) {
+      for (const TableInfo& table : run.tables) {
+        const double dead =
+            HasExpired(table, space, state) ? 1 : DeadShare(table, HorizonOf(space, state));
+        bytes += dead * static_cast<double>(table.size + table.blob_bytes);
+      }
     }
   }
   return bytes;

@@ -3,8 +3,7 @@
 #include <string>
 
 #include "base/hooks.h"
-#include "layers/cluster_state.h"
-#include "layers/space.h"
+#include "layers/space_rule.h"
 #include "log/token_use.h"
 #include "table/row.h"
 
@@ -18,13 +17,13 @@ class RowFilter {
   // `older_beneath` says whether the tree may have older rows of these keys outside the merge.
   RowFilter(Space space, const ClusterState& state, bool older_beneath)
       : space_(space),
-        horizon_(space == Space::kRows ? state.horizon : state.token_horizon),
+        horizon_(HorizonOf(space, state)),
         keeps_value_at_horizon_(!PLANTED_BUG("horizon_version_dropped")),
         keeps_delete_at_horizon_(older_beneath && !PLANTED_BUG("delete_dropped_early")) {}
 
   bool Keeps(const RowView& row) {
     if (row.ts > horizon_) return true;
-    if (space_ == Space::kTokens) return DeadlineOfToken(row.payload) > horizon_;
+    if (!KeepsVersions(space_)) return DeadlineOfToken(row.payload) > horizon_;
     if (!keeps_value_at_horizon_ || row.key == settled_key_) return false;
     settled_key_ = row.key;
     if (row.kind != RowKind::kDelete) return true;

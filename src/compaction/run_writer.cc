@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "base/hooks.h"
 #include "compaction/blob_plan.h"
+#include "layers/space_rule.h"
 #include "log/token_use.h"
 #include "table/blob_format.h"
 
@@ -71,7 +72,7 @@ void RunWriter::Release() {
     payloads.remove_prefix(held.size);
     building_.back().builder.Add(row);
     building_.back().notes.due |= held.due;
-    if (space_ == Space::kRows) {
+    if (KeepsVersions(space_)) {
       Note(row, newer_ts_);
     } else {
       Timestamp& latest = building_.back().notes.latest_deadline;
@@ -86,9 +87,9 @@ void RunWriter::Release() {
 bool RunWriter::TakeSeam(RowKind next) {
   const Table& table = building_.back();
   const size_t table_bytes = uploader_.storage().tuning.table_bytes;
-  const bool seam = next == RowKind::kPointer ? table.plain_bytes >= table_bytes / 4
-                                              : table.plain_bytes >= table_bytes / 32 &&
-                                                    table.notes.blob_bytes >= table_bytes;
+  const bool seam = IsPointer(next) ? table.plain_bytes >= table_bytes / 4
+                                    : table.plain_bytes >= table_bytes / 32 &&
+                                          table.notes.blob_bytes >= table_bytes;
   if (!seam || seams_ == kMostSeams) return false;
   ++seams_;
   return true;
@@ -98,9 +99,9 @@ void RunWriter::Note(const RowView& row, Timestamp shadowed_ts) {
   Table& table = building_.back();
   uint64_t weight = row.key.size() + sizeof(row.ts) + row.payload.size();
   table.plain_bytes += weight;
-  if (row.kind == RowKind::kPointer) {
+  if (IsPointer(row.kind)) {
     table.plain_bytes = 0;
-    const BlobPointer pointer = *DecodeBlobPointer(row.payload);
+    const BlobPointer pointer = *DecodeBlobPointer(row.body());
     weight += pointer.value_size;
     table.notes.blob_bytes += StoredValueSize(pointer.value_size);
     if (pointer.blob_size < kNotedBlobBytes) {

@@ -27,7 +27,7 @@ struct Usage {
       for (const BlobInfo& blob : manifest.tree.blobs) used.push_back(blob.id);
       return;
     }
-    for (const Space space : {Space::kRows, Space::kTokens}) {
+    for (const Space space : kSpaces) {
       for (const Run& run : manifest.tree.runs(space)) {
         for (const TableInfo& table : run.tables) used.push_back(table.id);
       }

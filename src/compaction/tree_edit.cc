@@ -22,7 +22,7 @@ void EditRowRuns(const TreeEdit& edit, std::vector<Run>& runs) {
   ForEachSample(runs, [&](const TableInfo& /*table*/, const RowSample& sample) {
     if (sample.dead_ts != Timestamp{}) dead[{sample.key_hash, sample.ts}] = sample.dead_ts;
   });
-  EditRuns(edit.rows, runs);
+  EditRuns(edit.runs[Space::kRows], runs);
   ForEachSample(runs, [&](const TableInfo& table, RowSample& sample) {
     if (sample.dead_ts != Timestamp{}) return;
     if (const auto known = dead.find({sample.key_hash, sample.ts}); known != dead.end()) {
@@ -54,7 +54,9 @@ BlobList EditBlobs(const TreeEdit& edit, BlobList blobs) {
 
 void ApplyEdit(const TreeEdit& edit, Tree& tree) {
   EditRowRuns(edit, tree.row_runs);
-  EditRuns(edit.tokens, tree.token_runs);
+  for (const Space space : kSpaces) {
+    if (space != Space::kRows) EditRuns(edit.runs[space], tree.runs(space));
+  }
   tree.blobs = EditBlobs(edit, tree.blobs);
 }
 

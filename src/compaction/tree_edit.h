@@ -36,8 +36,7 @@ struct BlobEdit {
 
 // What a flush or a compaction changes in a tree.
 struct TreeEdit {
-  RunsEdit rows;
-  RunsEdit tokens;
+  BySpace<RunsEdit> runs;
   std::vector<BlobEdit> blobs;  // In order of id.
   // Of all blobs, before those below start.
   bool stop_draining = false;
@@ -50,8 +49,6 @@ struct TreeEdit {
   // The tables that a purge has left with no row that is dead at its horizon.
   absl::flat_hash_set<ObjectId> purged;
   Timestamp purge_horizon;
-
-  RunsEdit& runs(Space space) { return space == Space::kRows ? rows : tokens; }
 };
 
 // `tree` is the job's base, or that with edits of the other kind of job applied.

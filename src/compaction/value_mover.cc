@@ -34,10 +34,10 @@ ValueMover::ValueMover(Uploader& uploader, BlobLedger& ledger, const std::vector
 }
 
 Result<ValueMover::Move> ValueMover::Choose(const RowView& row) {
-  uint64_t size = row.payload.size();
+  uint64_t size = row.body().size();
   Move move = Move::kToNewBlob;
-  if (row.kind == RowKind::kPointer) {
-    ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.payload));
+  if (IsPointer(row.kind)) {
+    ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.body()));
     size = pointer.value_size;
     // The reserve has no room for a second copy of every small value.
     if (!tuning_.IsLarge(size) && uploader_.room() != Room::kShort) {
@@ -59,7 +59,8 @@ Status ValueMover::Add(const RowView& row, RunWriter& writer) {
   if (moving_bytes_ == 0) {
     writer.Add(row, /*due=*/move == Move::kInLaterStep);
   } else {
-    held_.push_back({std::string(row.key), row.ts, row.kind, std::string(row.payload), move});
+    held_.push_back({std::string(row.key), row.ts, row.kind, std::string(row.header()),
+                     std::string(row.body()), move});
     held_bytes_ += sizeof(HeldRow) + row.key.size() + row.payload.size();
   }
   return kOk;
@@ -75,8 +76,9 @@ Task<Status> ValueMover::Release(RunWriter& writer) {
   fetched_for_ += Elapsed(began, Now());
   CO_RETURN_IF_ERROR(co_await Repack());
   size_t written = 0;
-  for (const HeldRow& row : std::exchange(held_, {})) {
-    writer.Add({row.key, row.ts, row.kind, row.payload}, /*due=*/row.move == Move::kInLaterStep);
+  for (HeldRow& row : std::exchange(held_, {})) {
+    const std::string payload = PayloadOf(row.header, std::move(row.body));
+    writer.Add({row.key, row.ts, row.kind, payload}, /*due=*/row.move == Move::kInLaterStep);
     if (++written % kTurnRows == 0) co_await Yield();
   }
   held_bytes_ = moving_bytes_ = 0;
@@ -87,9 +89,9 @@ Task<Status> ValueMover::Fetch() {
   std::vector<HeldRow*> rows;
   std::vector<BlobPointer> pointers;
   for (HeldRow& row : held_) {
-    if (row.kind != RowKind::kPointer || !row.moves()) continue;
+    if (!IsPointer(row.kind) || !row.moves()) continue;
     rows.push_back(&row);
-    pointers.push_back(*DecodeBlobPointer(row.payload));
+    pointers.push_back(*DecodeBlobPointer(row.body));
   }
   const Instant deadline = draining_.empty() ? kLongAgo : Now() + kDrainPatience;
   std::vector<Result<std::string>> values =
@@ -100,8 +102,8 @@ Task<Status> ValueMover::Fetch() {
     if (values[i].ok()) {
       if (row.move == Move::kIntoRow) REACHED("blob.value_moved_into_row");
       ledger_.Remove(pointers[i]);
-      row.kind = RowKind::kInline;
-      row.payload = *std::move(values[i]);
+      row.kind = KindOf(row.header, /*is_pointer=*/false);
+      row.body = *std::move(values[i]);
     } else if (unreadable_ == UnreadableValue::kFailsTheJob) {
       co_return MakeError(values[i].error().code, "cannot read the stored value of {}: {}",
                           Quoted(row.key), values[i].error().message);
@@ -119,7 +121,7 @@ Task<Status> ValueMover::Fetch() {
 Task<Status> ValueMover::Repack() {
   uint64_t size = kBlobHeaderBytes;
   for (const HeldRow& row : held_) {
-    if (row.move == Move::kToNewBlob) size += StoredValueSize(row.payload.size());
+    if (row.move == Move::kToNewBlob) size += StoredValueSize(row.body.size());
   }
   if (size == kBlobHeaderBytes) co_return kOk;
 
@@ -128,10 +130,10 @@ Task<Status> ValueMover::Repack() {
   BlobBuilder builder(uploader_.storage().cluster, id, size);
   for (HeldRow& row : held_) {
     if (row.move != Move::kToNewBlob) continue;
-    const BlobPointer pointer = builder.Add(std::exchange(row.payload, {}));
+    const BlobPointer pointer = builder.Add(std::exchange(row.body, {}));
     ledger_.AddRepacked(pointer);
-    row.kind = RowKind::kPointer;
-    EncodeTo(row.payload, pointer);
+    row.kind = KindOf(row.header, /*is_pointer=*/true);
+    EncodeTo(row.body, pointer);
     co_await Yield();
   }
   repacked_bytes_ += size;

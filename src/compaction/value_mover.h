@@ -13,7 +13,7 @@ namespace varve {
 
 // Stands before a RunWriter, and changes where some rows' values are (B3). Those in draining blobs
 // go to new blobs, as do large ones that are inline, and small ones in blobs go into their rows. A
-// row keeps its key and timestamp.
+// row keeps its key, timestamp and header.
 class ValueMover {
  public:
   ValueMover(Uploader& uploader, BlobLedger& ledger, const std::vector<BlobInfo>& blobs,
@@ -35,7 +35,8 @@ class ValueMover {
     std::string key;
     Timestamp ts;
     RowKind kind = RowKind::kDelete;
-    std::string payload;
+    std::string header;
+    std::string body;
     Move move = Move::kNone;
 
     bool moves() const { return move == Move::kIntoRow || move == Move::kToNewBlob; }

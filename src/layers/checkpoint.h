@@ -39,7 +39,7 @@ class Checkpoint {
 
   const Storage& storage() const { return storage_; }
   const Manifest& manifest() const { return manifest_; }
-  std::span<const OpenRun> runs(Space space) const { return runs_[static_cast<size_t>(space)]; }
+  std::span<const OpenRun> runs(Space space) const { return runs_[space]; }
   CheckpointId id() const { return manifest_.ref.id; }
   Timestamp cut_ts() const { return manifest_.cut.time.ts; }
 
@@ -48,7 +48,7 @@ class Checkpoint {
 
   Storage storage_;
   Manifest manifest_;
-  std::array<std::vector<OpenRun>, 2> runs_;  // By space.
+  BySpace<std::vector<OpenRun>> runs_;
   mutable std::atomic<bool> succeeded_ = false;
   mutable std::atomic<bool> indexed_ = false;
 };

@@ -109,14 +109,14 @@ size_t Generation::bytes() const { return sizeof(*this) + key_arena_.bytes() + r
 void Generation::Add(Space space, std::span<const RowView> rows) {
   for (const RowView& row : rows) {
     sizes_.flushed += FlushedBytes(row);
-    if (row.kind != RowKind::kPointer) continue;
-    if (const Result<BlobPointer> pointer = DecodeBlobPointer(row.payload); pointer.ok()) {
+    if (!IsPointer(row.kind)) continue;
+    if (const Result<BlobPointer> pointer = DecodeBlobPointer(row.body()); pointer.ok()) {
       sizes_.in_blobs += pointer->value_size;
       sizes_.largest_blob = std::max(sizes_.largest_blob, pointer->blob_size);
     }
   }
   for (size_t first = 0; first < rows.size(); first += KeyTree::kGroupKeys) {
-    AddGroup(spaces_[static_cast<size_t>(space)],
+    AddGroup(spaces_[space],
              rows.subspan(first, std::min(KeyTree::kGroupKeys, rows.size() - first)));
   }
 }
@@ -151,18 +151,18 @@ void Generation::AddGroup(Keys& keys, std::span<const RowView> rows) {
 
 std::optional<RowView> Generation::Find(Space space, std::string_view key, uint64_t key_hash,
                                         Timestamp at) const {
-  const KeyNode* node = spaces_[static_cast<size_t>(space)].index.Find(key, key_hash);
+  const KeyNode* node = spaces_[space].index.Find(key, key_hash);
   const RowNode* row = node == nullptr ? nullptr : node->newest()->AtOrBefore(at);
   if (row == nullptr) return std::nullopt;
   return row->Row(node->key());
 }
 
 void Generation::PrefetchKeys(Space space, std::span<const uint64_t> key_hashes) const {
-  PrefetchChains(spaces_[static_cast<size_t>(space)].index, key_hashes);
+  PrefetchChains(spaces_[space].index, key_hashes);
 }
 
 std::unique_ptr<RowCursor> Generation::NewCursor(Space space, const CursorStart& start) const {
-  return std::make_unique<GenerationCursor>(spaces_[static_cast<size_t>(space)].sorted, start);
+  return std::make_unique<GenerationCursor>(spaces_[space].sorted, start);
 }
 
 }  // namespace varve

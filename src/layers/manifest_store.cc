@@ -53,7 +53,7 @@ bool MayFollow(const TableInfo& previous, const TableInfo& table) {
 // Checks what readers take for granted.
 Status CheckTables(const Tree& tree, std::string_view name) {
   absl::flat_hash_set<ObjectId> listed;
-  for (const Space space : {Space::kRows, Space::kTokens}) {
+  for (const Space space : kSpaces) {
     for (const Run& run : tree.runs(space)) {
       const TableInfo* previous = nullptr;
       for (const TableInfo& table : run.tables) {
@@ -112,7 +112,7 @@ Task<Status> Save(Storage storage, std::string name, Bytes object) {
 
 uint64_t EstimateBytes(const Tree& tree) {
   uint64_t bytes = tree.blobs.size() * kUsualBlobEntryBytes;
-  for (const Space space : {Space::kRows, Space::kTokens}) {
+  for (const Space space : kSpaces) {
     for (const Run& run : tree.runs(space)) bytes += EncodedSize(run);
   }
   return bytes;

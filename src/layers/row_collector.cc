@@ -12,7 +12,7 @@ constexpr size_t kMostChunkBytes = 255 * kKiB;  // With its count, it fills a cl
 }  // namespace
 
 void RowCollector::Add(const RowView& row) {
-  const std::string_view value = keys_only_ ? std::string_view() : row.payload;
+  const std::string_view value = keys_only_ ? std::string_view() : row.body();
   Begin(row, value.size(), value.size());
   page_.rows.back().value = Copy(value);
   End(row);

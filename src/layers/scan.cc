@@ -109,8 +109,8 @@ std::vector<BlobPointer> UpcomingValues(RowCursor& cursor, const Course& course,
   for (TurnMeter turn; most_bytes > 0 && !cursor.waiting() && !cursor.done();) {
     const RowView& row = cursor.row();
     if (course.EndsBefore(row.key) || turn.Spend(row.payload.size())) break;
-    if (row.ts <= ts && row.kind == RowKind::kPointer) {
-      const Result<BlobPointer> pointer = DecodeBlobPointer(row.payload);
+    if (PresentAt(row, ts) && IsPointer(row.kind)) {
+      const Result<BlobPointer> pointer = DecodeBlobPointer(row.body());
       if (!pointer.ok() || pointer->value_size > most_bytes) break;
       most_bytes -= pointers.emplace_back(*pointer).value_size;
     }
@@ -160,10 +160,10 @@ Task<Status> Walk(RowCursor& cursor, const Course& course, const RangeQuery& que
       cursor.SkipOutside(period);
       continue;
     }
-    if (row.kind == RowKind::kDelete) {
-      gaps.Pass(row);
-    } else {
+    if (PresentAt(row, page.ts)) {
       CO_RETURN_IF_ERROR(take(row));
+    } else {
+      gaps.Pass(row);
     }
     cursor.NextKey();
   }
@@ -189,8 +189,8 @@ Status Snapshot::ChargeForPage(size_t bytes, size_t rows, std::unique_ptr<ReadAh
 }
 
 Status Snapshot::Collect(const RowView& row, const RangeQuery& query, RowCollector& rows) const {
-  if (row.kind == RowKind::kPointer && !query.keys_only) {
-    ASSIGN_OR_RETURN(const BlobPointer large, DecodeBlobPointer(row.payload));
+  if (IsPointer(row.kind) && !query.keys_only) {
+    ASSIGN_OR_RETURN(const BlobPointer large, DecodeBlobPointer(row.body()));
     RETURN_IF_ERROR(MayFetch(large));
     RETURN_IF_ERROR(
         ChargeFor(row.key.size() + large.value_size, ReadBudget::kCopies, ReadBudget::kRowBytes));
@@ -273,18 +273,17 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
     if (cursor->done() || cursor->row().key != key) break;
     const RowView& row = cursor->row();
     const bool is_last = row.ts <= view_->horizon();
-    const bool is_delete = row.kind == RowKind::kDelete;
-    if (is_last && is_delete) break;
+    if (is_last && !PresentAt(row, view_->horizon())) break;
 
     HistoryEntry& entry = history.emplace_back(row.ts);
-    if (row.kind == RowKind::kPointer) {
-      CO_ASSIGN_OR_RETURN(pointers.emplace_back(), DecodeBlobPointer(row.payload));
+    if (IsPointer(row.kind)) {
+      CO_ASSIGN_OR_RETURN(pointers.emplace_back(), DecodeBlobPointer(row.body()));
       CO_RETURN_IF_ERROR(MayFetch(pointers.back()));
       pointer_entries.push_back(history.size() - 1);
       transfer_bytes_ += pointers.back().value_size;
-    } else if (!is_delete) {
-      entry.value = Bytes::Copy(row.payload);
-      transfer_bytes_ += row.payload.size();
+    } else if (row.kind != RowKind::kDelete) {
+      entry.value = Bytes::Copy(row.body());
+      transfer_bytes_ += row.body().size();
     }
     if (transfer_bytes_ - earlier_bytes > kMaxHistoryBytes) {
       co_return MakeError(

@@ -9,7 +9,7 @@
 namespace varve {
 namespace {
 
-bool IsLarge(const std::optional<Version>& row) { return row && row->kind == RowKind::kPointer; }
+bool IsLarge(const std::optional<Version>& row) { return row && IsPointer(row->kind); }
 
 // A short part of a value must not keep the rest of its row, or of its chunks, in memory.
 void Trim(Entry& entry) {
@@ -59,10 +59,11 @@ bool Snapshot::IsAtHand(Search& search) {
 
 Entry Snapshot::TakeEntry(Search& search, const ValueRange& part) const {
   std::optional<Version>& row = *search.outcome();
-  if (!row || row->kind == RowKind::kDelete) return {};
-  const uint64_t size = row->payload.size();
+  if (!row || !PresentAt(row->view(), ts_)) return {};
+  const size_t start = row->view().body_offset();
+  const uint64_t size = row->payload.size() - start;
   const ValueRange taken = part.Of(size);
-  Entry entry{row->ts, std::move(row->payload).Slice(taken.offset, taken.size), size};
+  Entry entry{row->ts, std::move(row->payload).Slice(start + taken.offset, taken.size), size};
   transfer_bytes_ += taken.size;
   if (taken.size < size) Trim(entry);
   return entry;
@@ -77,7 +78,8 @@ Task<Result<Entry>> Snapshot::Get(Search search, ValueRange part) const {
 
   CO_ASSIGN_OR_RETURN(const std::optional<Version> row, std::move(search.outcome()));
   const Version& large = row.value();  // NOLINT(bugprone-unchecked-optional-access)
-  CO_ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(large.payload.view()));
+  if (!PresentAt(large.view(), ts_)) co_return Entry();
+  CO_ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(large.view().body()));
   Entry entry{.version = large.ts, .value_size = pointer.value_size};
   if (const ValueRange taken = part.Of(pointer.value_size); taken.size > 0) {
     CO_RETURN_IF_ERROR(MayFetch(pointer));

@@ -1,6 +1,7 @@
 // The tables and blobs of a checkpoint.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/optional_fields.h"
@@ -32,10 +33,17 @@ struct Tree {
   BlobList blobs;
   OptionalFields optional_fields;
 
-  const std::vector<Run>& runs(Space space) const {
-    return space == Space::kRows ? row_runs : token_runs;
+  // The stored layout needs a field for each space, since a later one must follow the others.
+  static constexpr auto kRuns = ForEachSpace(&Tree::row_runs, &Tree::token_runs);
+
+  const std::vector<Run>& runs(Space space) const { return this->*kRuns[space]; }
+  std::vector<Run>& runs(Space space) { return this->*kRuns[space]; }
+  // How many runs the space with the most has.
+  size_t most_runs() const {
+    size_t most = 0;
+    for (const Space space : kSpaces) most = std::max(most, runs(space).size());
+    return most;
   }
-  std::vector<Run>& runs(Space space) { return space == Space::kRows ? row_runs : token_runs; }
 };
 
 }  // namespace varve

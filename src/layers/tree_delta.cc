@@ -8,6 +8,8 @@
 namespace varve {
 namespace {
 
+constexpr auto kRunParts = ForEachSpace(&TreeDelta::row_runs, &TreeDelta::token_runs);
+
 using Runs = std::vector<TreeDelta::RunParts>;
 
 Error Misfit() { return {ErrorCode::kCorrupt, "does not fit the checkpoint before it"}; }
@@ -15,7 +17,7 @@ Error Misfit() { return {ErrorCode::kCorrupt, "does not fit the checkpoint befor
 template <typename SomeTree>
 auto TablesOf(SomeTree& tree) {
   std::vector<decltype(tree.row_runs[0].tables.data())> tables;
-  for (const Space space : {Space::kRows, Space::kTokens}) {
+  for (const Space space : kSpaces) {
     for (auto& run : tree.runs(space)) {
       for (auto& table : run.tables) tables.push_back(&table);
     }
@@ -154,8 +156,9 @@ Result<std::vector<Run>> Assemble(Runs described, std::vector<TableInfo*>& old) 
 TreeDelta DeltaBetween(const Tree& before, const Tree& after) {
   TreeDelta delta{.blob_count = after.blobs.size(), .live_bytes = after.blobs.totals().live_bytes};
   const TableMatcher matcher(before);
-  delta.row_runs = matcher.Describe(after.row_runs, delta.marks);
-  delta.token_runs = matcher.Describe(after.token_runs, delta.marks);
+  for (const Space space : kSpaces) {
+    delta.*kRunParts[space] = matcher.Describe(after.runs(space), delta.marks);
+  }
   DescribeBlobs(before.blobs, after.blobs, delta);
   return delta;
 }
@@ -171,8 +174,9 @@ Result<Tree> ApplyDelta(Tree before, TreeDelta delta) {
     }
   }
   Tree after;
-  ASSIGN_OR_RETURN(after.row_runs, Assemble(std::move(delta.row_runs), tables));
-  ASSIGN_OR_RETURN(after.token_runs, Assemble(std::move(delta.token_runs), tables));
+  for (const Space space : kSpaces) {
+    ASSIGN_OR_RETURN(after.runs(space), Assemble(std::move(delta.*kRunParts[space]), tables));
+  }
   ASSIGN_OR_RETURN(after.blobs, ApplyToBlobs(before.blobs, delta));
   return after;
 }

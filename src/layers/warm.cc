@@ -29,7 +29,7 @@ constexpr uint64_t kLeastBudgetBytes = 4 * kMiB;
 // Newest first, since reads look there first.
 std::vector<const TableInfo*> NewTables(const Tree& tree, const Tree& previous) {
   std::vector<const TableInfo*> tables;
-  for (const Space space : {Space::kRows, Space::kTokens}) {
+  for (const Space space : kSpaces) {
     absl::flat_hash_set<ObjectId> known;
     for (const Run& run : previous.runs(space)) {
       for (const TableInfo& table : run.tables) known.insert(table.id);
@@ -139,7 +139,7 @@ std::vector<Piece> Checkpoint::WholeTables() const { return Whole(NewTables(mani
 std::vector<const OpenTable*> Checkpoint::TablesToIndex() const {
   std::vector<const OpenTable*> tables;
   uint64_t keys_left = storage_.cache->memory().budget_bytes() / 2 / HashIndex::kBytesPerKey;
-  for (const std::vector<OpenRun>& runs : runs_) {
+  for (const std::vector<OpenRun>& runs : runs_.values) {
     for (const OpenRun& run : runs) {
       for (const OpenTable& table : run.tables()) {
         const TableInfo& info = table.info();

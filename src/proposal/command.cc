@@ -7,6 +7,7 @@
 #include "base/hooks.h"
 #include "base/limits.h"
 #include "base/repeats.h"
+#include "table/row.h"
 
 namespace varve {
 namespace {
@@ -27,6 +28,16 @@ Status Check(const Commit& commit) {
                        op.key.size());
     }
     value_bytes += op.value.size();
+  }
+  if (!commit.row_headers.empty() && commit.row_headers.size() != commit.ops.size()) {
+    return Error{ErrorCode::kInvalid, "a commit has a row header for every op, or for none"};
+  }
+  for (const std::string& header : commit.row_headers) {
+    if (header.size() > kMaxRowHeaderBytes) {
+      return MakeError(ErrorCode::kInvalid, "a row's header is at most {} bytes, not {}",
+                       kMaxRowHeaderBytes, header.size());
+    }
+    value_bytes += header.size();
   }
   if (const auto key = FirstRepeat(
           commit.ops | std::views::filter([](const Op& op) { return op.kind != OpKind::kCheck; }) |

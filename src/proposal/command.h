@@ -60,6 +60,8 @@ struct Commit {
   NotAfter copy_not_after;
   // Of both. A leader of 0.4.0 skips this, here and in the other commands, and so is stricter.
   DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
+  // Empty, or for each op the header of the row that it writes. It needs format 4.
+  std::vector<std::string> row_headers;
 };
 
 struct AddPin {

@@ -17,8 +17,8 @@ namespace {
 // Other connections get a turn after this many.
 constexpr size_t kLookupsPerTurn = 256;
 
-KeyState StateOf(const std::optional<Version>& row) {
-  return row ? varve::StateOf(row->ts, row->kind, row->payload.view()) : KeyState{};
+KeyState StateOf(const std::optional<Version>& row, Timestamp ts) {
+  return row ? varve::StateOf(row->view(), ts) : KeyState{};
 }
 
 Task<Done> Finish(Search& search) {
@@ -53,7 +53,7 @@ Task<Status> LookUpMany(const Snapshot& snapshot, const Commit& commit, Evidence
     co_await FinishAll(searches);
     for (Search& search : searches) {
       CO_RETURN_IF_ERROR(search.outcome());
-      evidence.keys.push_back(StateOf(*search.outcome()));
+      evidence.keys.push_back(StateOf(*search.outcome(), snapshot.ts()));
     }
     if (op != commit.ops.end() && evidence.keys.size() % kLookupsPerTurn == 0) co_await Yield();
   }
@@ -77,9 +77,10 @@ size_t LookupBytes(const Commit& commit) {
   return std::clamp<size_t>(lookups, 1, kLookupsInFlight) * ReadBudget::kLookupBytes;
 }
 
-KeyState StateOf(Timestamp ts, RowKind kind, std::string_view payload) {
-  return {ts, kind != RowKind::kDelete,
-          kind == RowKind::kInline ? ParseInteger(payload) : std::nullopt};
+KeyState StateOf(const RowView& row, Timestamp ts) {
+  const bool present = PresentAt(row, ts);
+  return {row.ts, present,
+          present && !IsPointer(row.kind) ? ParseInteger(row.body()) : std::nullopt};
 }
 
 Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit) {
@@ -94,7 +95,7 @@ Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit) {
     CO_RETURN_IF_ERROR(co_await LookUpMany(snapshot, commit, evidence));
   } else if (const Op& op = commit.ops.front(); HasCondition(commit, op)) {
     CO_ASSIGN_OR_RETURN(const auto row, co_await snapshot.Find(Space::kRows, op.key));
-    evidence.keys.push_back(StateOf(row));
+    evidence.keys.push_back(StateOf(row, snapshot.ts()));
   }
 
   if (!commit.token.empty()) {
@@ -113,6 +114,8 @@ uint64_t Fingerprint(const Commit& commit) {
     without_value.value = {};
     hash = Checksum(op.value.view(), Checksum(Encode(without_value).view(), hash));
   }
+  // Stored tokens hold this hash, so a field that was added later counts only if it is present.
+  if (!commit.row_headers.empty()) hash = Checksum(Encode(commit.row_headers).view(), hash);
   return hash;
 }
 

@@ -39,7 +39,8 @@ bool NeedsEvidence(const Commit& commit);
 // The most memory that Gather holds while it waits for the store.
 size_t LookupBytes(const Commit& commit);
 
-KeyState StateOf(Timestamp ts, RowKind kind, std::string_view payload);
+// `row` is the key's newest at or before `ts`.
+KeyState StateOf(const RowView& row, Timestamp ts);
 
 // `commit` must outlive the task.
 Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit);

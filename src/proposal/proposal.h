@@ -30,6 +30,7 @@ struct Proposal {
     size_t bytes = sizeof(Proposal);
     if (const auto* commit = std::get_if<Commit>(&command)) {
       for (const Op& op : commit->ops) bytes += sizeof(Op) + op.key.size() + op.value.size();
+      for (const std::string& header : commit->row_headers) bytes += header.size();
     }
     return bytes;
   }

@@ -271,7 +271,8 @@ Task<> Checkpointer::CatchUpSamples(TreeEdit& edit) {
     }
   }
   const std::vector<Run>& runs = view->checkpoint->manifest().tree.row_runs;
-  std::vector<Run> flushed(runs.begin(), runs.end() - static_cast<ptrdiff_t>(edit.rows.replaced));
+  std::vector<Run> flushed(runs.begin(),
+                           runs.end() - static_cast<ptrdiff_t>(edit.runs[Space::kRows].replaced));
   view.reset();
   if (flushed.empty() || edit.new_sample_keys.empty()) co_return;
   auto finding = RunOn(
@@ -319,16 +320,15 @@ Demand Checkpointer::MeasureDemand() const {
   const double filling =
       static_cast<double>(std::max<uint64_t>(open.bytes(), open.sizes().in_blobs)) /
       ((view->applied_ts() + 500ms - open.after_ts()) / 1.0s);
-  return {
-      .inflow_bytes_per_second =
-          std::max({filling, fill_bytes_per_second_, blob_bytes_per_second_}),
-      .ingest_bytes = view->ingest_bytes(),
-      .flush_intervals = 1.0 * Elapsed(flushing_since_.value_or(Now()), Now()) /
-                         view->state->settings.checkpoint_interval,
-      .runs_share = static_cast<double>(std::max(tree.row_runs.size(), tree.token_runs.size())) /
-                    static_cast<double>(base_->storage().tuning.runs),
-      .needs_room = options_.reserve->holds_writers(),
-      .awaited = base_->cut_ts() < options_.awaited_ts()};
+  return {.inflow_bytes_per_second =
+              std::max({filling, fill_bytes_per_second_, blob_bytes_per_second_}),
+          .ingest_bytes = view->ingest_bytes(),
+          .flush_intervals = 1.0 * Elapsed(flushing_since_.value_or(Now()), Now()) /
+                             view->state->settings.checkpoint_interval,
+          .runs_share = static_cast<double>(tree.most_runs()) /
+                        static_cast<double>(base_->storage().tuning.runs),
+          .needs_room = options_.reserve->holds_writers(),
+          .awaited = base_->cut_ts() < options_.awaited_ts()};
 }
 
 bool Checkpointer::BuildsOn(CheckpointRef delta) const {

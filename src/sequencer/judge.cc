@@ -6,6 +6,7 @@
 #include "base/envelope.h"
 #include "base/hooks.h"
 #include "base/limits.h"
+#include "layers/check_format.h"
 
 namespace varve {
 namespace {
@@ -47,8 +48,18 @@ Timestamp LatestDeadline(const Commit& commit) {
   return std::min(*commit.not_after, Timestamp::Max() - kDeadlineSpread) + kDeadlineSpread;
 }
 
+Status CheckExtras(const Commit& commit, const ClusterState& state) {
+  return commit.row_headers.empty() ? kOk : RequireFormat4(state.format, "a row header");
+}
+
+// `op` must be one of the commit's own.
+std::string_view HeaderFor(const Op& op, const Commit& commit) {
+  if (commit.row_headers.empty()) return {};
+  return commit.row_headers[&op - commit.ops.data()];
+}
+
 // Adds what an op whose condition holds does to the verdict.
-Status AddEffect(Op& op, const KeyState& key, Verdict& verdict) {
+Status AddEffect(Op& op, std::string_view header, const KeyState& key, Verdict& verdict) {
   switch (op.kind) {
     case OpKind::kCheck:
       break;
@@ -65,9 +76,9 @@ Status AddEffect(Op& op, const KeyState& key, Verdict& verdict) {
     case OpKind::kPut:
     case OpKind::kInsert:
     case OpKind::kUpdate:
-      verdict.mutations.push_back({.key = op.key,
-                                   .kind = op.separated ? RowKind::kPointer : RowKind::kInline,
-                                   .payload = op.value.view()});
+      if (!header.empty()) op.value = Bytes(PayloadOf(header, std::string(op.value.view())));
+      verdict.mutations.push_back(
+          {.key = op.key, .kind = KindOf(header, op.separated), .payload = op.value.view()});
   }
   return kOk;
 }
@@ -128,6 +139,7 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
                  "the upload of a large value took too long; nothing was applied. Send it again"};
   }
   RETURN_IF_ERROR(CheckReadAt(commit.read_at, ts, state));
+  RETURN_IF_ERROR(CheckExtras(commit, state));
 
   verdict.mutations.reserve(commit.ops.size());
   uint64_t deleted = 0;
@@ -138,7 +150,7 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
       RETURN_IF_ERROR(CheckReadAt(op.read_at, ts, state));
       key = *seen++;
       if (const auto row = WrittenSince(Space::kRows, op.key, proposal.evidence.as_of, view)) {
-        key = StateOf(row->ts, row->kind, row->payload);
+        key = StateOf(*row, ts);
       }
       RETURN_IF_ERROR(CheckCondition(commit, op, key));
     }
@@ -147,7 +159,7 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
       return Conflict(op, key, "may have been deleted");
     }
     const size_t earlier = verdict.mutations.size();
-    RETURN_IF_ERROR(AddEffect(op, key, verdict));
+    RETURN_IF_ERROR(AddEffect(op, HeaderFor(op, commit), key, verdict));
     if (verdict.mutations.size() > earlier && verdict.mutations.back().kind == RowKind::kDelete) {
       deleted += op.delta == 0 ? 1 : op.delta;
     }

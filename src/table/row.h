@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -13,19 +15,56 @@ enum class RowKind : uint8_t {
   kDelete,   // No payload.
   kInline,   // The payload is the value.
   kPointer,  // The payload is an encoded BlobPointer.
-  kLast = kPointer,
+  // From format 4. The same two, after a header and its size.
+  kInlineWithHeader,
+  kPointerWithHeader,
+  kLast = kPointerWithHeader,
 };
+
+// A row's header holds what the cluster knows of a version apart from its value. It stays in the
+// row wherever the value moves, and no read returns it as part of the value.
+inline constexpr size_t kMaxRowHeaderBytes = 4 * kKiB;
+inline constexpr size_t kRowHeaderSizeBytes = 2;
+
+constexpr bool IsPointer(RowKind kind) {
+  return kind == RowKind::kPointer || kind == RowKind::kPointerWithHeader;
+}
 
 // One version of one key, in memory that something else owns. Rows sort by key, then newest first.
 struct RowView {
+  // Empty if it has none.
+  std::string_view header() const {
+    return payload.substr(0, body_offset()).substr(std::min(kRowHeaderSizeBytes, body_offset()));
+  }
+  // The value, or the encoded BlobPointer.
+  std::string_view body() const { return payload.substr(body_offset()); }
+  size_t body_offset() const {
+    if (kind <= RowKind::kPointer || payload.size() < kRowHeaderSizeBytes) [[likely]]
+      return 0;
+    const size_t size = static_cast<uint8_t>(payload[0]) | static_cast<uint8_t>(payload[1]) << 8;
+    return std::min(kRowHeaderSizeBytes + size, payload.size());
+  }
+
   std::string_view key;
   Timestamp ts;
   RowKind kind = RowKind::kDelete;
   std::string_view payload;
 };
 
+// Whether a key is present at `ts`, given its newest row at or before then. Every read and every
+// condition of a write asks this, and nothing else decides it.
+inline bool PresentAt(const RowView& row, Timestamp ts) {
+  return row.ts <= ts && row.kind != RowKind::kDelete;
+}
+
+// The kind and the payload of a row with this header, which may be empty.
+RowKind KindOf(std::string_view header, bool is_pointer);
+std::string PayloadOf(std::string_view header, std::string body);
+
 // One version of a key that the caller already knows.
 struct Version {
+  RowView view() const { return {{}, ts, kind, payload.view()}; }
+
   Timestamp ts;
   RowKind kind = RowKind::kDelete;
   Bytes payload;

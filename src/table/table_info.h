@@ -51,10 +51,6 @@ struct TableInfo {
   friend bool operator==(const TableInfo&, const TableInfo&) = default;
 };
 
-inline bool TokensHaveExpired(const TableInfo& table, Timestamp token_horizon) {
-  return table.newest_ts <= token_horizon && table.latest_deadline <= token_horizon;
-}
-
 // Whether all of the table's rows come before the row of `key` that a read at `ts` wants. It is
 // exact for the tables that share a key, since those hold no other.
 inline bool EndsBefore(const TableInfo& table, std::string_view key, Timestamp ts) {

@@ -100,6 +100,18 @@ TEST(Migration, AnOfflineUpgradeLeavesALogThatGrowsAlone) {
   EXPECT_EQ(cluster.AddNode().Get("e"), "e");
 }
 
+TEST(Migration, LeavesRowHeadersRefusedUntilTheFormatIsRaised) {
+  OldCluster cluster;
+  WriteStory(cluster);
+  TestNode& node = cluster.AddNode();
+  Commit commit = Write(OpKind::kPut, "k", "v");
+  commit.row_headers = {"header"};
+  EXPECT_THAT(node.Submit(commit).error().message, HasSubstr("UPGRADE 4"));
+  cluster.RunFor(5s);
+  ASSERT_EQ(Outcome(node.Submit(RaiseFormat{4})), "OK");
+  EXPECT_EQ(Outcome(node.Submit(commit)), "OK");
+}
+
 TEST(Migration, KeepsUnconfirmedRecordsAndLeavesOutThoseBeyondAGap) {
   OldCluster cluster;
   WriteStory(cluster);

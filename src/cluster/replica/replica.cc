@@ -227,7 +227,9 @@ void Replica::NoteLateness(const Batch& batch, Slot confirmed, LogPosition end, 
 
 void Replica::ApplyBatch(Batch& batch, const std::vector<RowView>& rows) {
   open_generation_->Add(Space::kRows, rows);
-  open_generation_->Add(Space::kTokens, RowsOf(batch, Space::kTokens));
+  for (const Space space : kSpaces) {
+    if (space != Space::kRows) open_generation_->Add(space, RowsOf(batch, space));
+  }
   gap_finder_.NoteRows(rows);
   handlers_.on_stamp(batch.closed);
   view_.applied = batch.closed;
