@@ -34,8 +34,6 @@ Nemesis::Nemesis(Stage& stage)
            &Nemesis::FreezeInARace, &Nemesis::HideNewest,      &Nemesis::FreezeBehindARoot})) {
   if (stage.plan.store.may_misplace) {
     kinds_.insert(kinds_.end(), kinds_.size() / 4 + 1, &Nemesis::FreezeInARace);
-  }
-  if (stage.plan.starts_with_latches) {
     kinds_.insert(kinds_.end(), kinds_.size() / 4 + 1, &Nemesis::TakeDrivesInTurn);
   }
   if (stage.plan.settings.deputies > 0) kinds_.push_back(&Nemesis::FreezeThePanel);

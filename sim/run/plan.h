@@ -28,7 +28,6 @@ struct Plan {
   Settings settings;
   std::vector<NodeOptions> nodes;
   StoreConditions store;
-  bool starts_with_latches = false;
   NetworkConditions network;
 
   // How long clients and faults go on.

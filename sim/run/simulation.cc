@@ -106,7 +106,6 @@ RunReport Simulate(uint64_t seed, size_t nodes, bool failing_minio, bool deputie
   Plan plan = DrawPlan(random, nodes);
   if (random.Chance(0.2) || deputies) plan.settings.deputies = DrawDeputies(random, plan);
   plan.store.may_misplace = failing_minio;
-  plan.starts_with_latches = failing_minio;
   if (failing_minio && !plan.calm) plan.store.replace_rate = 1;
   Stage stage(seed, std::move(plan));
   spdlog::info("seed {}: {}", seed, Describe(stage.plan));

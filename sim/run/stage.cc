@@ -44,7 +44,7 @@ bool MayDoubtTime(const History& history, const Plan& plan, WorldTime now) {
 }  // namespace
 
 Stage::Stage(uint64_t seed, Plan drawn)
-    : Deployment(seed, drawn.settings, drawn.starts_with_latches), plan(std::move(drawn)) {
+    : Deployment(seed, drawn.settings, drawn.store.may_misplace), plan(std::move(drawn)) {
   history.first_settings = plan.settings;
   store().conditions() = plan.store;
   network().conditions() = plan.network;

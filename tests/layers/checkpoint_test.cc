@@ -67,6 +67,7 @@ TEST_F(ManifestTest, OfFormatOneLoadsWhole) {
       "010d0e0f100000";  // One blob.
   test.objects().Write(name, Bytes(absl::HexStringToBytes(stored)));
   const Timestamp cut_ts = manifest.cut.time.ts;
+  manifest.cut.state.format = kFirstExtensibleFormat;
   manifest.cut.state.timeline = {{{.until = cut_ts, .store = {-1s, 1s}, .steady = kUnknownLead}},
                                  {cut_ts}};
   EXPECT_EQ(Encode(*Load()), Encode(manifest));
