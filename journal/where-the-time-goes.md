@@ -1,11 +1,94 @@
 # Where the time goes
 
+`bench/time_spent/run` samples every machine, process and thread during a run, and sums up the timed part. Waits are in ms.
+A thread's figure is the cores that it ran for, plus those that it spent ready and waiting for one.
+
 ## The question for separate machines
 
 On one machine the leader borrows idle cores, and the store shares them. On sixteen machines of 4 cores, 0.4.0 refuses a third of the writes.
 What fills the leader's machine there, and what does a request wait for? Only separate machines can show that, and only the full job
 has the leader's real fan-out: 16 nodes, 14 drivers and one store.
 
+## 0.4.0 on sixteen machines
+
+One run of c50b8c8e with default settings: 40 million rows, the peak for five minutes, and 20,000 documents, since the store's disk held no more.
+These were virtual machines: 16 nodes of 4 cores with `--threads 2`, 5 GiB of memory cache and 18 of disk, 14 drivers of 3 cores, and one MinIO of 8.
+Their traffic ran through tunnels, which took about 1.4 cores of each node, at a higher priority. Such machines vary twofold.
+No answer of 58.9 million was wrong. **2.6 million requests failed, 27% of writes among them.**
+
+| Phase | The limit, and how it is counted | Half | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Loading, by driver | 44 s: each node must receive 11.5 GB of tables, at the 262 MB/s that such a link once carried | 513 s | 532 s | 539 s | No tail. All waited for one log, which took 81 records a second. |
+| The peak: each node's read p99 | 38: the floor, on the same machines just before | 2,290 | Failed | Failed | Not traced. Those two nodes had 27 and 28% of their time idle, like the rest. |
+
+| Request | The limit for the p50, and how it is counted | p50 | p99 | Times the limit |
+| --- | --- | --- | --- | --- |
+| The floor | | 5.2 | 38 | |
+| A read of the past | 5.2: the floor | 11 | 1,475 | 2.1 |
+| `LATEST` | 9.2: and two round trips of 2 ms between nodes | 63 | 4,653 | 6.8 |
+| A write | 20: the floor, one round trip, and three requests of 4.4 ms, as an idle MinIO once took | 696 | Failed | 35 |
+
+| Machine | Computing | Kernel, mostly sending | Waiting for the disk | Taken by the host | Idle |
+| --- | --- | --- | --- | --- | --- |
+| Loading: the leader | 27% | 26% | 0% | 8% | 39% |
+| Loading: a follower | 11% | 26% | 0% | 20% | 43% |
+| Loading: the store | 18% | 21% | 4% | 5% | 52% |
+| The peak's first half: the leader | 25% | 47% | 0% | 9% | 19% |
+| The peak: the mean follower | 17% | 46% | 0% | 9% | 28% |
+| The peak: the store | 19% | 21% | 5% | 32% | 24% |
+
+| The leader, before the lead first moved | Cores |
+| --- | --- |
+| Serving | 0.50 + 1.13 |
+| The store's client and the disk cache | 0.30 + 0.99 |
+| Protocol | 0.21 + 0.46 |
+| Proofs | 0.11 + 0.41 |
+| Flushes, compaction and packing | 0.20 + 0.46 |
+
+**They mostly waited.** No machine was full, and Varve used only 1.3 of the leader's cores, so "the leader's machine is full" was the wrong reading. Its threads waited for a core over twice as long as
+they ran, beside the tunnel. Every request to the store pays for that twice, there and at a store that lost a third of its time to its host: a look took 23 ms, and a create 55.
+A commit is four of those in a row, and four records fly at once, so the log moved at 26 records a second and writes queued for 0.5 s. `LATEST` took one look, since every write had `NOTAFTER`.
+So the cure is in how nodes coordinate: no store request for a read, fewer in a row for a commit, and more records at once.
+
 ## The question for one quiet machine
 
-With disk caches the reads' p99 is two to four times as long, and nobody has traced why. It shows only at the peak, with all 32 cores to the job.
+With disk caches the reads' p99 is two to four times as long, and nobody had traced why. It shows only at the peak, with all 32 cores to the job.
+
+## The tail on one machine
+
+Sixteen nodes at the peak for 32 s, with 2 million rows, 20,000 documents and 1 GiB of disk cache each. There are two causes, and neither is the one that was suspected.
+
+**Near, the caches and the log share one disk.** These are single runs of 0.4.0, on a host that took 1.2 to 1.5 cores.
+
+| | Disk writes, MB/s | Time waiting for the disk | A create of the log | Reads' p99 |
+| --- | --- | --- | --- | --- |
+| No disk caches | 62 | 2% | 1.6 | 6.3 |
+| Disk caches | 156, which seems to be all that it could take | 28% | 489 | Failed |
+
+Sixteen copies of each table are written to the disk that must sync the log. Real nodes have a disk each. It ends when a node copies only its own ranges.
+
+**Far, records come in bursts.** The log moves 35 records a second, of 700 rows each, and confirms them in order, so one slow request releases several at once.
+A node spends 1.25 µs on each write of a record, and about 15 on each reply to a writer. Its serving thread is already 74% busy, so a pile of requests drains at a quarter of its speed.
+Turns of over 2 ms took 1,450 to 1,660 ms a second on all nodes together, against 106 near, and a run with no documents had no fewer. This fits the bursts, but no trace of single turns was got.
+
+| Far, with deputies and `MAXTS`, in three runs | Cores |
+| --- | --- |
+| The machine | 77% busy: 31% computing, 46% in the kernel |
+| A follower | 0.97: serving 0.74, sharing 0.13, the store's client and the disk 0.06, vouching 0.03 |
+| The leader | 2.4: proofs 0.88, serving 0.64, protocol 0.55, the store's client 0.16, flushes 0.08 |
+| The generator | About 6 |
+
+Two cures were tried against it, each in three alternating runs on a quiet machine, where the floor's p99 was 1.3. Neither was kept.
+
+| Change | Reads' p50 | Reads' p99 | Verdict |
+| --- | --- | --- | --- |
+| None, with no deadlines | 2.8, 2.6, 3.5 | 17, 14, 20 | |
+| [Apply records on a thread of their own](patches/no-ride.patch) | 3.0, 4.4, 4.5 | 16, 22, 23 | Worse. The serving thread falls to 0.60, but the other takes 0.19, and both then wait for cores. |
+| None, with `MAXTS` | 2.8, 2.6, 2.7 | 17, 14, 13 | |
+| [Ask for proofs every 1.2 ms, and vouch every 0.4](patches/spaced-proofs.patch) | 3.3, 3.0, 2.9 | 16, 13, 13 | The leader saves 0.15 of a core. That is not worth 0.35 ms on every fresh read, or a quarter of the rate for a client that waits for each reply. |
+
+**Wrong guesses.** That documents hold up the serving thread: see above. That the host's first touch of the page cache stalls it: `host` turns took under 6 ms a second in quiet runs.
+That the leader's proofs thread scans every write with a deadline: it keeps one entry for a batch, and its time is system calls.
+
+**What stands in the way.** A follower's serving thread takes 26 µs a request, of which 14 are the floor's, and one thread has no room for a burst. Next:
+confirm small batches as they come, which a panel that syncs the log would do, or else release a burst one record at a time. Then copy less, through owners of ranges.
