@@ -68,7 +68,7 @@ Sixteen nodes at the peak for 32 s, with 2 million rows, 20,000 documents and 1 
 Sixteen copies of each table are written to the disk that must sync the log. Real nodes have a disk each. It ends when a node copies only its own ranges.
 
 **Far, records come in bursts.** The log moves 35 records a second, of 700 rows each, and confirms them in order, so one slow request releases several at once.
-A node spends 1.25 µs on each write of a record, and about 15 on each reply to a writer. Its serving thread is already 74% busy, so a pile of requests drains at a quarter of its speed.
+A node spends 1.25 µs on each write of a record, and by estimate 15 on each reply to a writer. Its serving thread is already 74% busy, so a pile of requests drains at a quarter of its speed.
 Turns of over 2 ms took 1,450 to 1,660 ms a second on all nodes together, against 106 near, and a run with no documents had no fewer. This fits the bursts, but no trace of single turns was got.
 
 | Far, with deputies and `MAXTS`, in three runs | Cores |
