@@ -2,11 +2,11 @@
 
 namespace varve {
 
-Administration::Outcome Administration::Run(const Commit&, ClusterTime) {
+Administration::Outcome Administration::Run(const Commit& /*commit*/, ClusterTime /*now*/) {
   return {Error{ErrorCode::kInvalid, "a commit is for the judge to decide"}};
 }
 
-Administration::Outcome Administration::Run(const CutNow&, ClusterTime now) {
+Administration::Outcome Administration::Run(const CutNow& /*command*/, ClusterTime now) {
   return {.receipt = Receipt{now.ts}, .wants_cut = true};
 }
 

@@ -36,8 +36,8 @@ class Administration {
   Outcome Decide(const Command& command, ClusterTime now);
 
  private:
-  static Outcome Run(const Commit&, ClusterTime now);
-  static Outcome Run(const CutNow&, ClusterTime now);
+  static Outcome Run(const Commit& commit, ClusterTime now);
+  static Outcome Run(const CutNow& command, ClusterTime now);
   Outcome Run(const HandOver& command, ClusterTime now);
   // For each command that has a Change.
   Outcome Run(const auto& command, ClusterTime now);

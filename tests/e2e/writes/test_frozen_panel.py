@@ -1,4 +1,4 @@
-"""Deadlines, when a leader and all its deputies are frozen with their clocks."""
+"""Deadlines, when a leader is frozen with its clocks, alone or with its deputies."""
 
 import threading
 import time
@@ -8,6 +8,34 @@ from rig.clocks import Clock
 from rig.resp import frame
 
 SECOND = 1_000_000
+
+
+def freeze(nodes, clock, seconds):
+    """Leaves them paused, with that time missing from their clocks."""
+    for node in nodes:
+        node.pause()
+    began = time.monotonic()
+    time.sleep(seconds)
+    length = time.monotonic() - began
+    clock.miss(length)
+    clock.set_wall_error(-length)
+
+
+def test_a_leader_learns_from_its_deputies_that_a_maxts_passed_while_it_was_frozen(
+    start_cluster, connect, tmp_path
+):
+    clock, cluster = Clock(tmp_path / "clock"), start_cluster(0, deputies=2, lease="10s")
+    leader = cluster.add_node(prefix=clock.prefix)
+    for _ in range(2):
+        cluster.add_node(never_lead=True)
+    wait_until(lambda: "," in leader.info()["varve_deputies"], "two deputies")
+    wire = connect(leader)
+    deadline = wire("PUT", "k", "old") + 2 * SECOND
+    freeze([leader], clock, 5)
+    wire.send(frame("PUT", "k", "late", "MAXTS", deadline))
+    leader.resume()
+    assert wire.read().word in ("LATE", "OVERLOADED", "LAGGING")
+    assert wait_until(lambda: leader.call("GET", "k")) == b"old"
 
 
 def test_a_thawed_panel_shows_no_write_absent_that_still_awaits_the_stores_date(
@@ -37,13 +65,7 @@ def test_a_thawed_panel_shows_no_write_absent_that_still_awaits_the_stores_date(
     try:
         writer.send(frame("PUT", "k", "late", "NOTAFTER", deadline))
         assert asked.wait(PATIENCE)
-        for node in nodes:
-            node.pause()
-        began = time.monotonic()
-        time.sleep(7)
-        length = time.monotonic() - began
-        clock.miss(length)
-        clock.set_wall_error(-length)
+        freeze(nodes, clock, 7)
         thawed.set()
         for node in nodes:
             node.resume()

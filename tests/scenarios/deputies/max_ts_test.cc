@@ -1,5 +1,7 @@
 // While a panel sits, a write with MAXTS makes nothing wait for the store (M1), and its timestamp
 // settles it whatever was frozen (M2). `LateLanding` has what it shares with NOTAFTER.
+#include <ranges>
+
 #include "base/limits.h"
 #include "tests/scenarios/stories.h"
 
