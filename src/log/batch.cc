@@ -16,6 +16,7 @@ bool CanFollow(const Batch& batch, Timestamp closed_before) {
     return std::pair(mutation.space, mutation.key);
   };
   for (const Verdict& verdict : batch.verdicts) {
+    if (!IsSound(verdict.receipt.ts)) return false;
     if (verdict.mutations.empty()) continue;
     if (verdict.receipt.ts <= std::exchange(last, verdict.receipt.ts)) return false;
     if (FirstRepeat(verdict.mutations | std::views::transform(place))) return false;

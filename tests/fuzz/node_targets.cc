@@ -389,8 +389,9 @@ Inputs LogCrashers() {
   constexpr Timestamp kEndOfTime{(int64_t{1} << 59) - 2};
   const OpenRecord endless_lease{{{kPeersEpoch, Slot{2}}, Slot{1}, Duration::max()},
                                  {.closed = {kStart}}};
+  const Batch endless_receipt{.closed = {kStart}, .verdicts = {{.receipt = {Timestamp::Max()}}}};
   return {ClosesAnEarlierTimestamp(), SampleRecord(2, {.closed = {kEndOfTime}}),
-          Text(endless_lease)};
+          Text(endless_lease), SampleRecord(2, endless_receipt)};
 }
 
 }  // namespace
