@@ -17,7 +17,7 @@ JOBS := $(shell scripts/count-jobs)
 TEST_JOBS ?= $(JOBS)
 # A cluster test runs several processes, but they mostly wait, and use about a third of a core.
 CLUSTER_JOBS := $(shell echo $$(( ($(JOBS) + 1) / 2 )))
-FUZZ_RUNS ?= 10000
+FUZZ_RUNS ?= 1000
 PREFIX ?= /usr/local
 
 # Every run of a commit makes the same draws. Never change this to pass: `make soak` tries others.

@@ -131,7 +131,7 @@ so counts and CPU seconds say more than waits.
 | --- | --- |
 | One random stream fed the whole simulator, so one more draw anywhere changed every later fault and request | `World::Stream` gives each thread, link and client, the faults and the store a stream by name. A group of tuning values takes one draw from the plan, however many it has. |
 | The audits, fault runs, fuzzers and RapidCheck drew a seed in each run | They take `SEED`, which is 1. `make soak` draws fresh ones. |
-| The fuzzers ran for 20 s, on whatever corpus an earlier run had left | They make a fixed number of runs from their own seed inputs, with addresses that are not random. |
+| The fuzzers ran for 20 s, on whatever corpus an earlier run had left | They make a fixed number of runs from their own seed inputs, with addresses that are not random. Five were run twice, and ended with the same coverage and corpus. An input costs from 0.04 to 45 ms, so the counts differ. |
 | conda-forge and npm gave their newest releases | `.ci/tools.txt` and a lock file pin them. |
 
 The streams keep a seed's plan, faults and actions across most changes. They cannot keep its interleaving, which any change of timing moves.
@@ -153,7 +153,7 @@ One run of the 1,556 cluster tests added up to 7,270 s, of which it computed for
 | All four runs of the cluster tests at once | One wave, of about 560 s by estimate. The risk is the disk, which had ruled this out before. |
 | The run on MinIO leaves out tests that bring their own store | 482 cases, and 2,980 of the 7,270 s |
 | TSan leaves out the simulator, the scenarios and the other programs that have one thread | Most of the 2,510 CPU seconds of its C++ tests, and their build |
-| `scripts/catchers.txt` names each planted bug's catcher | The search ran the scenarios in order, which take 260 CPU seconds. With 80 bugs it had outgrown the figure above. A bug with no entry, or a stale one, is still searched for. |
+| `scripts/catchers.txt` names each planted bug's catcher | 12 CPU seconds for all 80 bugs. The search ran the scenarios in order for each, and they take 260. A bug with no entry, or a stale one, is still searched for. |
 | The cluster of 256 nodes starts after the first build, on a core of its own | It had waited for the audits. |
 | Whatever only computes runs under `SCHED_IDLE` | The kernel takes such a core for idle when a node wakes, which no niceness does. |
 
