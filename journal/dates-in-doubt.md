@@ -40,3 +40,9 @@ Late batches whose confirmation is logged keep their lines. To refuse those too 
   The leader was frozen with its clock between the landing and the reply, logged the batch as prompt, and died. A leap or a dispute of its wall clock since the batch now voids its word.
 - A batch that changes no row seemed to need no doubt. But a date that shows it also shows the batches before it (1 seed in 1,500 with deputies).
 - The check that an age counts from after its connection's past took an answer's timestamp for the clock's, and failed 14 of 1,500 seeds. It now knows where a doubt ends, as it does for a late write.
+
+## One folder
+
+Dates, ages and the cluster's clock lay in `layers`, `sequencer` and `session`. They are now in `src/time`, with two entry points: `ClusterClock::Stamp` closes a batch, and `ChooseTimestamp` resolves a `When`.
+A View holds the timeline and the calendar, so those are a library of their own, `time/evidence`, beneath `layers`. Pins and horizons stay with the sequencer.
+`Freshness` gave its clocks to `HeardClock` and `OwnDate`. Only its own methods write it, so the two copies of crediting a leader's proof became one.

@@ -11,9 +11,9 @@
 #include "base/optional_fields.h"
 #include "base/result.h"
 #include "base/types.h"
-#include "layers/calendar.h"
-#include "layers/timeline.h"
 #include "store/place.h"
+#include "time/evidence/calendar.h"
+#include "time/evidence/timeline.h"
 
 namespace varve {
 

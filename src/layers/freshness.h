@@ -1,32 +1,56 @@
 #pragma once
 
-#include <algorithm>
-#include <array>
-#include <optional>
+#include <span>
 
 #include "base/types.h"
-#include "layers/cluster_state.h"
-#include "layers/manifest.h"
 
 namespace varve {
 
+// Every write that was acknowledged before `moment` is at or below `slot`.
+struct Proof {
+  enum class Source : uint8_t {
+    kLeader,      // It found its gate open, or held a lease.
+    kStore,       // The log ended there.
+    kReply,       // A leader said so, but may have been deposed without knowing it.
+    kGrowingLog,  // The log ended there, and a leader has written since.
+  };
+
+  Source source = {};
+  Instant moment;
+  Slot slot;
+  Timestamp store_date;  // As the store gave it after `moment`. A reply has none.
+};
+
 // How far a View can be trusted to be current, on this process's monotonic clock. A read may use
-// the View if it has a proof from after the read arrived (F3).
+// the View if it has a proof from after the read arrived (F3). Only its own methods change it.
 struct Freshness {
-  Timestamp StoreDateAt(Instant moment) const {
-    // Counting back, it allows for a monotonic clock that is 5% fast.
-    const Duration since = Elapsed(complete_at, moment);
-    return store_date + std::max(since, since - since / 20);
-  }
-
-  // All that a leader's proof moves on.
-  std::array<Instant*, 4> moments() { return {&proved_at, &complete_at, &vouched_at, &fresh_at}; }
-
   // A lease: a proof that is dated in the future. A freeze after `since` voids it (F10).
   struct Promise {
     Instant since = kLongAgo;
     Instant until = kLongAgo;
   };
+
+  // The monotonic clock missed `lost` at some time before `noticed_at`.
+  struct Freeze {
+    Instant noticed_at;
+    Duration lost{};
+    // If the store's clock says this much, it ran through the freeze.
+    Timestamp shown_by = Timestamp::Max();
+  };
+
+  Timestamp StoreDateAt(Instant moment) const;
+  // Whether it rests on anything from before `moment`.
+  bool Predates(Instant moment) const;
+
+  // Takes a proof whose slot has been applied. False if that changes nothing.
+  bool Credit(const Proof& proof);
+  void Lease(Promise lease) { promise = lease; }
+  void ServeUntil(Instant until);
+  // Ends the lease, and the service as leader.
+  void Resign();
+  // Resigns, and makes each moment older by the freezes that were noticed after it (F10).
+  void Age(std::span<const Freeze> freezes);
+  void ForgetStoreDate() { store_date = {}; }
 
   // The View has every write that was acknowledged before this, by a leader's proof. For LATEST.
   Instant proved_at = kLongAgo;
@@ -35,12 +59,6 @@ struct Freshness {
   Instant complete_at = kLongAgo;
   // The store's clock said no more than this then. It shows a freeze that the log lacks (F9).
   Timestamp store_date;
-  // Deputies may have given that proof, and then its date is stale. So this node asks too.
-  struct OwnDate {
-    Instant asked_at;
-    Timestamp date;
-  };
-  std::optional<OwnDate> own_date;  // Set once the cluster is seen to have deputies.
 
   // These three serve no read. They decide whether one that lacks a proof waits or is refused.
 
@@ -50,14 +68,6 @@ struct Freshness {
   Instant fresh_at = kLongAgo;
   // This node leads, and counts as in touch with the store until then.
   Instant serving_until = kLongAgo;
-
-  // A leader's clock said `clock` no later than `clock_at`. Unset until one has spoken.
-  std::optional<ClusterTime> clock;
-  Instant clock_at = kLongAgo;
-  Duration clock_slack{};  // Nor earlier than this long before it.
-  // The news had waited at least this long by `clock_at`, as it does through a pause.
-  Duration clock_delay{};
-  Epoch clock_epoch;  // Whose leader spoke.
 };
 
 }  // namespace varve

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/epoch.h"
 #include "base/optional_fields.h"
 #include "base/types.h"
 #include "layers/cluster_state.h"
@@ -18,14 +19,6 @@ struct CheckpointRef {
   uint64_t nonce = 0;
 
   friend bool operator==(const CheckpointRef&, const CheckpointRef&) = default;
-};
-
-// One leader's reign, and the name of its directory in the log.
-struct Epoch {
-  int64_t number = 0;
-  uint64_t nonce = 0;
-
-  friend bool operator==(const Epoch&, const Epoch&) = default;
 };
 
 struct Leadership {

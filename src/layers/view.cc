@@ -11,15 +11,14 @@ size_t View::ingest_bytes() const {
 }
 
 ClusterTime View::EstimateTime(Instant now) const {
-  if (!freshness.clock) return applied;
-  const Timestamp ts = freshness.clock->ts + Elapsed(freshness.clock_at, now);
-  return ts > applied.ts ? ClusterTime{ts, freshness.clock->gained} : applied;
+  if (!heard.time) return applied;
+  const Timestamp ts = heard.time->ts + Elapsed(heard.at, now);
+  return ts > applied.ts ? ClusterTime{ts, heard.time->gained} : applied;
 }
 
 std::optional<ClusterTime> View::WritersTime(Timestamp since, Instant now) const {
   // A word may be ahead of later timestamps by one slew of the clock.
-  if (!freshness.clock || freshness.clock->ts < since + kClockGrain ||
-      freshness.clock_epoch != last_batch.epoch)
+  if (!heard.time || heard.time->ts < since + kClockGrain || heard.epoch != last_batch.epoch)
     return std::nullopt;
   return EstimateTime(now);
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -14,37 +13,13 @@
 #include "layers/freshness.h"
 #include "layers/gaps.h"
 #include "layers/generation.h"
-#include "layers/late_batches.h"
 #include "layers/misses.h"
 #include "layers/panel.h"
+#include "time/evidence/heard_clocks.h"
+#include "time/evidence/late_batches.h"
+#include "time/evidence/undated_batch.h"
 
 namespace varve {
-
-// A batch that the timeline does not cover yet. If its leader dies, the next one dates it (F9).
-struct UndatedBatch {
-  ClusterTime closed;
-  bool has_commits = true;
-  Instant read_at;
-  // Its last record.
-  Epoch epoch;
-  Slot slot;
-  // Its leader's own dates for it, or for all that a checkpoint holds.
-  std::optional<Stamping> stamping;
-  std::vector<Calendar::Line> lines;
-  // The store's date for that record, once a leader has asked.
-  std::optional<Timestamp> landed;
-  // Its leader's later word may show that it was closed this long before `read_at`.
-  Duration age_when_read{};
-  std::vector<LateConfirmation> confirmed_late;  // As in the Batch.
-  // By the log, it had not taken effect this long after its close. Set once a leader has asked.
-  Duration under_way{};
-  bool changes_rows = true;
-  Slot confirmed;      // By its leader, when that closed it.
-  Instant applied_at;  // No LATEST read that was sent after this lacked it.
-  // The next leader's first timestamp, if the log does not say when the batch was confirmed.
-  std::optional<Timestamp> in_doubt_until;
-};
-using UndatedBatches = std::deque<UndatedBatch>;
 
 // The layers that one read sees. Nothing that it can reach changes or is freed while it lives,
 // except that the newest generation gains rows above `applied.ts`, and gaps come and go.
@@ -72,6 +47,8 @@ struct View {
   // Shared by all of a node's Views, and only for the thread that applies the log.
   std::shared_ptr<UndatedBatches> undated = std::make_shared<UndatedBatches>();
   LateBatches late;
+  HeardClock heard;
+  std::optional<OwnDate> own_date;  // Set once the cluster is seen to have deputies.
   Freshness freshness;
   std::shared_ptr<const Leadership> leadership;
   // What the last record names. Null if that is nobody.

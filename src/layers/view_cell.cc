@@ -7,9 +7,6 @@
 namespace varve {
 
 ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
-  const auto [since, until] = view->freshness.promise;
-  const Instant proved_at = view->freshness.proved_at;
-  const Instant known_at = until > proved_at ? std::min(since, proved_at) : proved_at;
   if (freezes.empty()) return view;
   const Instant noticed_at = freezes.back().noticed_at;
   // The store's clock may have stopped too, and the log takes this long to tell of a leader's
@@ -17,27 +14,18 @@ ViewPtr ViewCell::Aged(ViewPtr view, std::span<const Freeze> freezes) {
   const bool may_lack_freeze = freezes.back().lost > kLongPause &&
                                view->applied_by < noticed_at + 2s &&
                                view->freshness.StoreDateAt(noticed_at) < freezes.back().shown_by;
-  if (known_at > noticed_at && !may_lack_freeze) return view;
+  const bool predates = view->freshness.Predates(noticed_at);
+  if (!predates && !may_lack_freeze) return view;
   const auto aged = std::make_shared<View>(*view);
-  Freshness& freshness = aged->freshness;
-  if (may_lack_freeze) freshness.store_date = {};
-  if (known_at > noticed_at) return aged;
-  freshness.promise = {};
-  freshness.serving_until = kLongAgo;
-  for (Instant* moment : freshness.moments()) {
-    Duration lost{};
-    for (const Freeze& freeze : freezes) lost += *moment <= freeze.noticed_at ? freeze.lost : 0s;
-    *moment = std::max(*moment - lost, kLongAgo);
-  }
+  if (may_lack_freeze) aged->freshness.ForgetStoreDate();
+  if (predates) aged->freshness.Age(freezes);
   return aged;
 }
 
 ViewPtr ViewCell::Proved(ViewPtr view) const {
-  if (proved_at_ <= view->freshness.proved_at) return view;
+  if (proof_.moment <= view->freshness.proved_at) return view;
   const auto proved = std::make_shared<View>(*view);
-  Freshness& freshness = proved->freshness;
-  if (proved_at_ > freshness.complete_at) freshness.store_date = store_date_;
-  for (Instant* moment : freshness.moments()) *moment = std::max(*moment, proved_at_);
+  proved->freshness.Credit(proof_);
   return proved;
 }
 
@@ -49,9 +37,9 @@ void ViewCell::Publish(ViewPtr view) {
 
 void ViewCell::Prove(Instant moment, Timestamp store_date) {
   std::unique_lock lock(mutex_);
-  if (moment <= proved_at_) return;
-  proved_at_ = moment;
-  store_date_ = store_date;
+  if (moment <= proof_.moment) return;
+  proof_.moment = moment;
+  proof_.store_date = store_date;
   Replace(Aged(Proved(published_), freezes_), lock);
 }
 

@@ -32,12 +32,7 @@ class ViewCell {
   Future<Done> Changed(uint64_t seen);
 
  private:
-  struct Freeze {
-    Instant noticed_at;
-    Duration lost{};
-    // If the store's clock says this much, it ran through the freeze.
-    Timestamp shown_by = Timestamp::Max();
-  };
+  using Freeze = Freshness::Freeze;
 
   ViewPtr Proved(ViewPtr view) const;
   static ViewPtr Aged(ViewPtr view, std::span<const Freeze> freezes);
@@ -46,8 +41,7 @@ class ViewCell {
 
   mutable std::mutex mutex_;
   std::vector<Freeze> freezes_;  // Oldest first.
-  Instant proved_at_ = kLongAgo;
-  Timestamp store_date_;
+  Proof proof_{.source = Proof::Source::kLeader, .moment = kLongAgo};
   ViewPtr published_;
   ViewPtr view_;  // The same, with the proof and the freezes.
   std::vector<Promise<Done>> watchers_;

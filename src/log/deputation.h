@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "layers/panel.h"
-#include "layers/timeline.h"
+#include "time/evidence/timeline.h"
 
 namespace varve {
 

@@ -4,8 +4,8 @@
 #include <deque>
 
 #include "base/hooks.h"
-#include "layers/timeline.h"
 #include "log/record.h"
+#include "time/evidence/timeline.h"
 
 namespace varve {
 

@@ -22,7 +22,6 @@ Counter refusals("refusals", "Commands that this node has refused as leader");
 constexpr Duration kStallPatience = 5s;
 constexpr size_t kMostStalledBytes = 64 * kMiB;
 constexpr Duration kWarningInterval = 10s;
-constexpr Duration kClockCheckInterval = 250ms;
 // The judge's index of recent writes is sized for a few full records of small rows.
 constexpr size_t kRecordBytesPerBucket = 48;
 
@@ -55,7 +54,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
           *storage.store, storage.cluster, first,
           {.record_bytes = tuning.record_bytes,
            .records_in_flight = tuning.records_in_flight,
-           .compresses = [this] { return nodes_ >= tuning_.compress_from_nodes; },
+           .compresses = [this] { return clock_.nodes() >= tuning_.compress_from_nodes; },
            .pace = pace,
            .latches = std::move(latches),
            .background = &background,
@@ -283,7 +282,7 @@ Instant Sequencer::SealTime() const {
   const bool sparing = reserve_.full() && LogShareUsed(views_.Load()->checkpoint->manifest().cut) >
                                               (batches_.OpenChangesRows() ? 0.75 : 0.25);
   return batches_.SealTime({.heartbeat = Heartbeat(state_.settings.lease),
-                            .nodes = nodes_,
+                            .nodes = clock_.nodes(),
                             .records_in_flight = writer_.in_flight(),
                             .sparing = sparing,
                             .has_news = reserve_.full() != state_.store_full,
@@ -298,12 +297,8 @@ void Sequencer::Seal() {
   const Instant began = Now();
   sealed_last_ = IsHandoverDue();
   Batch& batch = batches_.open();
-  batch.stamping = clock_.Stamp(batch.verdicts);
-  batch.confirmed_late = clock_.TakeLateConfirmations();
-  FollowWallClocks(began);
-  batch.closed = clock_.Next();
+  state_changed_ |= clock_.Stamp(batch, sealed_last_, census_, state_);
   state_changed_ |= standstills_.OnBatchClosed(batch.closed, state_);
-  batch.dated_ts = state_.timeline.dated_ts();
   const Instant closed_at = Now();
   if (state_.store_full != reserve_.full()) {
     state_.store_full = reserve_.full();
@@ -332,17 +327,6 @@ void Sequencer::Seal() {
     WarnIfTooSlow();
     writer_.Append(encoded, handlers_.takes_leases() ? state_.settings.lease : 0s, state_bytes);
   }
-}
-
-void Sequencer::FollowWallClocks(Instant now) {
-  if (now - followed_at_ >= kClockCheckInterval) {
-    followed_at_ = now;
-    const Timestamp ts = clock_.Read().ts;
-    const std::vector<NodeClock> clocks = census_.clocks(ts);
-    nodes_ = std::ssize(clocks);
-    clock_.Follow(clocks, ts, census_.settled());
-  }
-  state_changed_ |= clock_.Settle(sealed_last_, state_);
 }
 
 void Sequencer::MarkCut(const View& view, Instant now) {

@@ -13,13 +13,13 @@
 #include "sequencer/admission.h"
 #include "sequencer/batch_builder.h"
 #include "sequencer/census.h"
-#include "sequencer/cluster_clock.h"
 #include "sequencer/cut_policy.h"
 #include "sequencer/judge.h"
-#include "sequencer/lost_time.h"
 #include "sequencer/reserve.h"
 #include "sequencer/retention.h"
 #include "sequencer/throttle.h"
+#include "time/cluster_clock.h"
+#include "time/lost_time.h"
 
 namespace varve {
 
@@ -101,7 +101,6 @@ class Sequencer {
   Instant SealTime() const;
   void Seal();
   void WarnIfTooSlow();
-  void FollowWallClocks(Instant now);
   double LogShareUsed(const Cut& since) const;
   void MarkCut(const View& view, Instant now);
   // Whether a checkpoint would give a full store some room back.
@@ -132,8 +131,6 @@ class Sequencer {
   std::map<DeadlineKind, Timestamp> open_deadlines_;
   Instant vouched_at_ = kLongAgo;
   Instant warned_at_ = kLongAgo;
-  int64_t nodes_ = 1;
-  Instant followed_at_ = kLongAgo;
 
   std::optional<Successor> successor_;
   bool sealed_last_ = false;

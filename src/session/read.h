@@ -11,7 +11,7 @@
 #include "base/read_budget.h"
 #include "layers/snapshot.h"
 #include "session/page_job.h"
-#include "session/read_point.h"
+#include "time/read_point.h"
 
 namespace varve {
 

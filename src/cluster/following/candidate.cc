@@ -58,8 +58,8 @@ bool Candidate::elected() const {
 }
 
 bool Candidate::HasMetLastLeader() const {
-  const Freshness& freshness = node_.replica.view().freshness;
-  return freshness.clock && freshness.clock_epoch.number >= tailer_.tail().last_writer;
+  const HeardClock& heard = node_.replica.view().heard;
+  return heard.time && heard.epoch.number >= tailer_.tail().last_writer;
 }
 
 bool Candidate::Stands() const {

@@ -19,11 +19,10 @@ bool Complainer::LeaderWritesUnheard(const Upstream& upstream) const {
   const View& view = node_.replica.view();
   const Instant replied_at = upstream.replied_at();
   const Instant grown_by = std::max(tailer_.fresh_at(), view.applied_by);
-  const std::optional<ClusterTime>& told = view.freshness.clock;
-  const bool dated_later = told && view.leader_has_written &&
-                           view.applied_ts() > told->ts +
-                                                   Elapsed(view.freshness.clock_at, replied_at) +
-                                                   kComplaintInterval;
+  const std::optional<ClusterTime>& told = view.heard.time;
+  const bool dated_later =
+      told && view.leader_has_written &&
+      view.applied_ts() > told->ts + Elapsed(view.heard.at, replied_at) + kComplaintInterval;
   if (upstream.pushed_steadily()) return true;
   return (tailer_.fresh_at() > replied_at || dated_later) &&
          Now() < grown_by + kComplaintInterval + 2 * look_time_;

@@ -39,7 +39,7 @@ Probe Prober::Next() {
           node_.replica.applied_slot(),
           round_trips_.Queued(round_trip),
           node_.replica.view().EstimateTime(probed_at_).ts,
-          node_.replica.view().freshness.clock.value_or(ClusterTime{}).ts,
+          node_.replica.view().heard.time.value_or(ClusterTime{}).ts,
           !node_.shared.environment.store_answers()};
 }
 

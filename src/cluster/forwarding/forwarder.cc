@@ -75,7 +75,7 @@ void Forwarder::SendFrom(uint64_t sequence) {
   const Instant now = Now();
   const ClusterTime time = view->EstimateTime(now);
   // A newer record may have made up for the delay of the last news, so it is not simply added.
-  const Timestamp steady = view->EstimateTime(now + view->freshness.clock_delay).steady();
+  const Timestamp steady = view->EstimateTime(now + view->heard.delay).steady();
   for (auto next = pending_.lower_bound(sequence); next != pending_.end();) {
     Forward forward{view->leadership->epoch};
     for (size_t bytes = 0; next != pending_.end() && bytes < message_bytes_;) {

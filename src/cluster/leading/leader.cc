@@ -70,7 +70,7 @@ Leader::Leader(NodeContext& node)
 
 Leader::~Leader() {
   // Records that are still in flight may land much later, but were stamped by now.
-  if (const View& view = node_.replica.view(); view.freshness.clock_epoch == epoch_) {
+  if (const View& view = node_.replica.view(); view.heard.epoch == epoch_) {
     const Instant now = Now();
     node_.replica.SetClock(epoch_, view.EstimateTime(now), now);
   }

@@ -1,7 +1,6 @@
 #include "cluster/replica/proofs.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "base/hooks.h"
 
@@ -15,20 +14,10 @@ void Proofs::Add(const Proof& proof) {
 }
 
 bool Proofs::Credit(Slot applied, Freshness& freshness) {
-  using enum Proof::Source;
   bool changed = false;
   const auto credit = [&](const Proof& proof) {
     if (proof.slot > applied && !PLANTED_BUG("proof_credited_before_its_slot")) return false;
-    const auto raise = [&](Instant& moment) {
-      changed |= std::exchange(moment, std::max(moment, proof.moment)) < proof.moment;
-    };
-    if (proof.source == kLeader) raise(freshness.proved_at);
-    if (proof.source != kReply && proof.moment > freshness.complete_at) {
-      raise(freshness.complete_at);
-      freshness.store_date = proof.store_date;
-    }
-    if (proof.source == kLeader || proof.source == kReply) raise(freshness.vouched_at);
-    if (proof.source != kStore) raise(freshness.fresh_at);
+    changed |= freshness.Credit(proof);
     return true;
   };
   for (std::deque<Proof>& queue : waiting_) std::erase_if(queue, credit);

@@ -67,22 +67,6 @@ Result<T> StopIfTooOld(const NodeEnvironment& environment, Result<T> read) {
   return read;
 }
 
-// For a batch that is about to be applied to `view`, and whose commits begin at `first`.
-LateBatches::Entry WhenInEffect(const View& view, Timestamp first, ClusterTime closed,
-                                LogPosition end, Instant read_at) {
-  LateBatches::Entry entry{first, closed.ts, end.slot, closed.gained, closed.ts};
-  const Freshness& freshness = view.freshness;
-  if (!freshness.clock || freshness.clock_epoch != end.epoch) return entry;
-  const Timestamp told = freshness.clock->steady() + closed.gained;
-  const auto clock_by = [&](Instant moment) {
-    const Duration since = Elapsed(freshness.clock_at, moment) + freshness.clock_slack;
-    return told + since + std::chrono::abs(since) / kDriftDivisor;
-  };
-  // Otherwise this node's clock has stood still since that word.
-  if (clock_by(read_at) + kClockGrain >= closed.ts) entry.latest = clock_by(Now());
-  return entry;
-}
-
 }  // namespace
 
 Replica::Replica(const NodeEnvironment& environment, const Tuning& tuning, ViewCell& views,
@@ -117,12 +101,7 @@ CheckpointId Replica::OldestHeld() {
 }
 
 void Replica::SetClock(Epoch epoch, ClusterTime time, Instant at, Duration slack, Duration delay) {
-  Freshness& freshness = view_.freshness;
-  freshness.clock_epoch = epoch;
-  freshness.clock = time;
-  freshness.clock_at = at;
-  freshness.clock_slack = slack;
-  freshness.clock_delay = delay;
+  view_.heard = {time, at, slack, delay, epoch};
 }
 
 void Replica::Prove(const Proof& proof) {
@@ -130,19 +109,18 @@ void Replica::Prove(const Proof& proof) {
   if (proofs_.Credit(applied_slot_, view_.freshness)) Publish();
 }
 
-void Replica::SetOwnDate(Freshness::OwnDate date) {
-  view_.freshness.own_date = date;
+void Replica::SetOwnDate(OwnDate date) {
+  view_.own_date = date;
   Publish();
 }
 
 void Replica::ServeUntil(Instant until) {
-  if (view_.leading) view_.freshness.serving_until = std::max(view_.freshness.serving_until, until);
+  if (view_.leading) view_.freshness.ServeUntil(until);
 }
 
 void Replica::SetLeading(bool leading) {
   view_.leading = leading;
-  view_.freshness.promise = {};
-  view_.freshness.serving_until = kLongAgo;
+  view_.freshness.Resign();
   Publish();
 }
 
@@ -158,8 +136,8 @@ void Replica::SetDamage(std::optional<Error> damage) {
 }
 
 void Replica::Publish() {
-  if (!view_.freshness.own_date && view_.state && view_.state->settings.deputies > 0) {
-    view_.freshness.own_date = {.asked_at = kLongAgo};
+  if (!view_.own_date && view_.state && view_.state->settings.deputies > 0) {
+    view_.own_date = {.asked_at = kLongAgo};
   }
   proofs_.Credit(applied_slot_, view_.freshness);
   views_.Publish(std::make_shared<const View>(view_));
@@ -220,7 +198,8 @@ void Replica::NoteLateness(const Batch& batch, Slot confirmed, LogPosition end, 
     return verdict.receipt.ts > view_.applied_ts();
   });
   if (commit != batch.verdicts.end()) {
-    view_.late.Add(WhenInEffect(view_, commit->receipt.ts, batch.closed, end, read_at));
+    const HeardClock writers = view_.heard.epoch == end.epoch ? view_.heard : HeardClock{};
+    view_.late.Add(commit->receipt.ts, batch.closed, end.slot, read_at, writers);
   }
   view_.late.Forget(batch.dated_ts);
 }

@@ -64,10 +64,10 @@ class Replica {
   // Publishes a fresher View once the proof's slot has been applied.
   void Prove(const Proof& proof);
 
-  void SetOwnDate(Freshness::OwnDate date);
+  void SetOwnDate(OwnDate date);
 
   // These changes appear with the next record, or on Publish.
-  void SetPromise(Freshness::Promise promise) { view_.freshness.promise = promise; }
+  void SetPromise(Freshness::Promise promise) { view_.freshness.Lease(promise); }
   void ServeUntil(Instant until);
   void SetClock(Epoch epoch, ClusterTime time, Instant at, Duration slack = {},
                 Duration delay = {});

@@ -1,7 +1,7 @@
 // Just after a stall of the store, the newest readings of the clocks may be as wide as it was long.
 #include <gtest/gtest-spi.h>
 
-#include "layers/timeline.h"
+#include "time/evidence/timeline.h"
 
 namespace varve {
 namespace {

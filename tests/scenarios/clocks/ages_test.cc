@@ -290,7 +290,7 @@ TEST_F(TwoNodes, ADistantFollowerKeepsTheTimeThroughALeadInWhichItConfirmsNothin
     cluster_.RunFor(500ms);
   }
   cluster_.RunFor(3s);
-  ASSERT_GT(distant.view()->freshness.clock_slack, 2 * kClockTolerance);
+  ASSERT_GT(distant.view()->heard.slack, 2 * kClockTolerance);
   leader.Kill();
   cluster_.WaitUntil([&] { return distant.view()->leading; }, "it leads");
   cluster_.store().SetStalled(true);

@@ -2,8 +2,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "session/read_point.h"
 #include "tests/scenarios/stories.h"
+#include "time/read_point.h"
 
 namespace varve::sim {
 namespace {

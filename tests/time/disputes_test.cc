@@ -1,7 +1,7 @@
 // What a dispute between the clocks leaves of the evidence beside it (F9).
 #include <gmock/gmock.h>
 
-#include "sequencer/wall_readings.h"
+#include "time/readings/wall_readings.h"
 
 namespace varve {
 namespace {

@@ -1,4 +1,4 @@
-#include "layers/timeline.h"
+#include "time/evidence/timeline.h"
 
 #include <ranges>
 

@@ -1,16 +1,13 @@
-#include "session/read_point.h"
+#include "time/read_point.h"
 
 #include <algorithm>
-#include <optional>
 
 #include "base/hooks.h"
 #include "base/limits.h"
+#include "time/age.h"
 
 namespace varve {
 namespace {
-
-// An age that the clocks leave in doubt waits this long for a leader's next readings of them.
-constexpr Duration kDoubtPatience = 2500ms;
 
 // Waits while the node has been in touch within kMaxLag, and refuses after that.
 Error WaitOrRefuse(const ReadRequest& request, const View& view, Instant in_touch_at, Instant now) {
@@ -61,75 +58,10 @@ Currency Assess(const View& view, Instant arrived, Instant now, bool counts_free
           .timed = in_touch && complete};
 }
 
-// Until then, the newest batch is as old as the failover was long.
-bool LeaderHasWritten(const View& view) { return view.last_batch.epoch == view.leadership->epoch; }
-
-// A leader gives no date while its log lacks a freeze that it knows of, and then none will do.
-Timestamp StoreDateFor(const Freshness& freshness, Instant moment) {
-  const auto& own = freshness.own_date;
-  if (!own || own->asked_at == kLongAgo || freshness.store_date == Timestamp{})
-    return freshness.StoreDateAt(moment);
-  return own->date + Elapsed(own->asked_at, std::max(moment, own->asked_at));
-}
-
-Error Blurred() {
-  return {ErrorCode::kInvalid,
-          "the log does not show whether a write had taken effect that long ago, as in a failover. "
-          "Give another age, or a timestamp"};
-}
-
-// An age counts from the read's arrival, or from the newest batch if that is later, so that it
-// never chases the clock.
-Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant now) {
-  if (!LeaderHasWritten(view) || LacksOwnDate(request, view)) return NotYet();
-  const Instant moment = std::max(request.arrived, view.applied_by);
-  ClusterTime time = view.applied;
-  time.ts = time.ts + Elapsed(view.applied_by, moment);
-  // Another node's clock may have stood still after a word that is older than that batch.
-  if (const auto told =
-          view.WritersTime(view.leading ? Timestamp{} : view.applied_ts(), request.arrived)) {
-    // Without what it has gained since, which may be a step that the timeline lacks.
-    time.ts = std::max(time.ts, told->steady() + time.gained);
-  }
-  const ClusterState& state = *view.state;
-  const auto at_age = [&](Timestamp newest) {
-    return state.timeline.AtAge(request.when.ago, time, StoreDateFor(view.freshness, moment),
-                                view.dated_ts, newest);
-  };
-  Result<Timestamp> ts = at_age(Timestamp::Max());
-  // A new leader first logs the time with no leader, and then what the other nodes' clocks say.
-  const Timestamp plain = time.ts - request.when.ago;
-  const bool dated_nothing = !state.reigns.empty() && view.dated_ts <= state.reigns.back().after_ts;
-  if (dated_nothing && (!ts.ok() || *ts < plain - kClockTolerance)) return NotYet();
-  if (ts.ok() && *ts <= view.applied_ts() && CheckRetained(*ts, state).ok()) {
-    // Releases up to 0.3.0 did not log which writes were late.
-    if (state.calendar.lines.empty()) return NotYet();
-    if (*ts < state.calendar.lines.front().from) return Blurred();
-    if (const std::optional<Timestamp> blurred = state.calendar.BlurredFrom(*ts)) {
-      // Those commits may have been acknowledged, so they can be left out only for kMaxLag.
-      ts = at_age(*blurred - 1us);
-      if (ts.Is(ErrorCode::kInvalid)) return Blurred();
-      RETURN_IF_ERROR(ts);
-      REACHED("read.leaves_out_write_in_doubt");
-    }
-    std::optional<Timestamp> in_effect = state.calendar.InEffectAt(*ts, view.dated_ts);
-    if (in_effect == *ts) in_effect = view.late.InEffectAt(*ts, view.dated_ts);
-    if (!in_effect) return NotYet();
-    if (*in_effect < *ts) REACHED("read.leaves_out_late_write");
-    return *in_effect;
-  }
-  if (!ts.Is(ErrorCode::kInvalid)) return ts;
-  if (view.dated_ts < state.timeline.stepped.ts && !state.timeline.spans.back().HasDates() &&
-      now < request.arrived + kDoubtPatience) {
-    return NotYet();
-  }
-  return plain < view.horizon() ? plain : ts;
-}
-
 }  // namespace
 
 bool LacksOwnDate(const ReadRequest& request, const View& view) {
-  const auto& own = view.freshness.own_date;
+  const auto& own = view.own_date;
   const bool needs_date = request.when.kind == When::Kind::kAgo || request.when.is_date;
   return needs_date && own && own->asked_at <= request.arrived &&
          !PLANTED_BUG("age_dated_by_deputies");
@@ -168,7 +100,7 @@ Result<Timestamp> ChooseTimestamp(const ReadRequest& request, const View& view, 
     // After a freeze that the log lacks, only the store's clock shows that a date has passed.
     const bool may_have_passed = freshness.store_date == Timestamp{} ||
                                  LacksOwnDate(request, view) ||
-                                 request.when.ts < StoreDateFor(freshness, now) + 1s;
+                                 request.when.ts < StoreDateFor(view, now) + 1s;
     if (!is_date || !may_have_passed) return TooNew(ts, clock);
   }
   // A date that the log has passed needs only the next batches, and not that the node be current.

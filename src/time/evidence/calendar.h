@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "layers/timeline.h"
+#include "time/evidence/timeline.h"
 
 namespace varve {
 

@@ -1,4 +1,4 @@
-#include "sequencer/lost_time.h"
+#include "time/lost_time.h"
 
 #include <algorithm>
 #include <ranges>

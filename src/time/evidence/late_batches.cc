@@ -1,8 +1,23 @@
-#include "layers/late_batches.h"
+#include "time/evidence/late_batches.h"
 
 #include <algorithm>
 
+#include "base/executor.h"
+
 namespace varve {
+
+void LateBatches::Add(Timestamp first, ClusterTime closed, Slot slot, Instant read_at,
+                      const HeardClock& heard) {
+  entries_.push_back({first, closed.ts, slot, closed.gained, closed.ts});
+  if (!heard.time) return;
+  const Timestamp told = heard.time->steady() + closed.gained;
+  const auto clock_by = [&](Instant moment) {
+    const Duration since = Elapsed(heard.at, moment) + heard.slack;
+    return told + since + std::chrono::abs(since) / kDriftDivisor;
+  };
+  // Otherwise this node's clock has stood still since that word.
+  if (clock_by(read_at) + kClockGrain >= closed.ts) entries_.back().latest = clock_by(Now());
+}
 
 void LateBatches::HearLeader(ClusterTime now, Slot confirmed,
                              const std::vector<LateConfirmation>& late) {

@@ -1,13 +1,14 @@
+// One of this folder's two entry points: it stamps a batch. read_point.h resolves a `When`.
 #pragma once
 
 #include <vector>
 
 #include "layers/view.h"
 #include "log/batch.h"
-#include "sequencer/census.h"
-#include "sequencer/dater.h"
-#include "sequencer/wall_readings.h"
 #include "store/store.h"
+#include "time/readings/dater.h"
+#include "time/readings/wall_readings.h"
+#include "time/readings/witnesses.h"
 
 namespace varve {
 
@@ -23,22 +24,17 @@ class ClusterClock {
   // Later than every timestamp given before, in this epoch or an earlier one.
   ClusterTime Next();
 
-  // Moves toward the time that most of these wall clocks agree on, by a step if they are far ahead
-  // and `may_step`. Their leads are over `as_of`, which was read before them.
-  void Follow(const std::vector<NodeClock>& nodes, Timestamp as_of, bool may_step);
-  // Reads the wall clock for a batch with these verdicts, which is about to be closed.
-  std::optional<Stamping> Stamp(const std::vector<Verdict>& verdicts);
+  // Closes `batch`, which may be the epoch's `last`, and gives it all that a successor would date
+  // it by. Follows the `witnesses`, and adds to `state` the evidence that is complete. True if that
+  // changes the state.
+  bool Stamp(Batch& batch, bool last, const Witnesses& witnesses, ClusterState& state);
   // The store has confirmed a record, perhaps the `last`, of the batch that was closed at `closed`.
   void OnConfirmed(ClusterTime closed, bool last);
-  std::vector<LateConfirmation> TakeLateConfirmations() {
-    return readings_.TakeLateConfirmations();
-  }
   // The machine is known to have been frozen for long.
   void OnFrozen();
 
-  // Adds the evidence that is complete, or all that there is in the epoch's `last` batch. True if
-  // that is a new state.
-  bool Settle(bool last, ClusterState& state);
+  // How many nodes' clocks it last followed.
+  int64_t nodes() const { return nodes_; }
   // For a cut: the batches that are not settled yet.
   std::vector<Calendar::Line> Unchecked() const { return readings_.Unchecked(); }
   // Whether a log that is dated to `dated_ts` shows every freeze that is known.
@@ -48,6 +44,11 @@ class ClusterClock {
   Task<> Inherit(UndatedBatches batches);
   Timestamp At(Instant moment) const { return origin_.ts + Elapsed(origin_at_, moment); }
   Lead StoreLead() const;
+  // Reads the wall clock for a batch with these verdicts.
+  std::optional<Stamping> ReadWall(const std::vector<Verdict>& verdicts);
+  // Moves toward the time that most wall clocks agree on, by a step if they are far ahead.
+  void Follow(const Witnesses& witnesses);
+  bool Settle(bool last, ClusterState& state);
   void HearNodes(const std::vector<NodeClock>& nodes);
   // Ends a span of the timeline, moves the clock, and begins the next.
   void Adjust(Duration change, Duration leap = {});
@@ -57,6 +58,8 @@ class ClusterClock {
   ClusterTime origin_;
   Instant origin_at_;
   Instant followed_at_;
+  Instant asked_at_ = kLongAgo;  // The witnesses.
+  int64_t nodes_ = 1;
   Timestamp last_;
   Timestamp stamped_;  // The last batch.
   Dater dater_;

@@ -1,4 +1,4 @@
-#include "layers/calendar.h"
+#include "time/evidence/calendar.h"
 
 #include <array>
 #include <cmath>

@@ -1,4 +1,4 @@
-#include "sequencer/wall_readings.h"
+#include "time/readings/wall_readings.h"
 
 #include <algorithm>
 #include <map>

@@ -1,4 +1,4 @@
-#include "sequencer/cluster_clock.h"
+#include "time/cluster_clock.h"
 
 #include <algorithm>
 #include <map>
@@ -10,8 +10,8 @@
 #include "base/hooks.h"
 #include "base/limits.h"
 #include "log/record.h"
-#include "sequencer/lost_time.h"
 #include "store/date.h"
+#include "time/lost_time.h"
 
 namespace varve {
 namespace {
@@ -20,6 +20,7 @@ namespace {
 constexpr Duration kLatelyHeard = 1s;
 // No date is settled meanwhile, but without the listing some would be refused for good.
 constexpr Duration kListingPatience = 1min;
+constexpr Duration kFollowInterval = 250ms;
 constexpr Duration kWarningInterval = 1min;
 constexpr Duration kLongDispute = 10s;
 
@@ -46,11 +47,11 @@ Timestamp Reached(const Store& store, const View& view) {
     return std::max(LaterDate(store), view.state->restored_on);
   }
   const Timestamp both = EarlierDate(store);
-  if (!view.freshness.clock) return both;
+  if (!view.heard.time) return both;
   // The leader's last word may have waited through a pause, or its clock have drifted through an
   // outage. Both wall clocks then show that.
   const Timestamp told = view.EstimateTime(Now()).ts;
-  const Duration slack = view.freshness.clock_slack + (told - view.applied_ts()) / kGainDivisor;
+  const Duration slack = view.heard.slack + (told - view.applied_ts()) / kGainDivisor;
   return std::max(std::min(LaterDate(store), told), std::min(both, told + slack));
 }
 
@@ -59,7 +60,7 @@ ClusterTime Origin(const Store& store, const View& view) {
   const Timestamp reached = Reached(store, view);
   const Duration behind = reached - (view.applied_ts() + Elapsed(view.applied_by, Now()));
   if (behind <= 0s) return view.applied;
-  REACHED(view.freshness.clock ? "clock.handover_made_up" : "clock.cold_start_step");
+  REACHED(view.heard.time ? "clock.handover_made_up" : "clock.cold_start_step");
   return {view.applied_ts() + behind, view.applied.gained + behind};
 }
 
@@ -142,7 +143,22 @@ ClusterTime ClusterClock::Next() {
   return {last_, origin_.gained};
 }
 
-void ClusterClock::Follow(const std::vector<NodeClock>& nodes, Timestamp as_of, bool may_step) {
+bool ClusterClock::Stamp(Batch& batch, bool last, const Witnesses& witnesses, ClusterState& state) {
+  batch.stamping = ReadWall(batch.verdicts);
+  batch.confirmed_late = readings_.TakeLateConfirmations();
+  if (Now() - asked_at_ >= kFollowInterval) Follow(witnesses);
+  const bool changed = Settle(last, state);
+  batch.closed = Next();
+  batch.dated_ts = state.timeline.dated_ts();
+  return changed;
+}
+
+void ClusterClock::Follow(const Witnesses& witnesses) {
+  asked_at_ = Now();
+  const Timestamp as_of = Read().ts;
+  const std::vector<NodeClock> nodes = witnesses.clocks(as_of);
+  const bool may_step = witnesses.settled();
+  nodes_ = std::ssize(nodes);
   // A pause between the readings would count as every clock's lead.
   if (Read().ts > as_of + kClockGrain) return;
   HearNodes(nodes);
@@ -200,7 +216,7 @@ void ClusterClock::HearNodes(const std::vector<NodeClock>& nodes) {
   dater_.HearNodes(lead + Lead{origin_.gained, origin_.gained}, after);
 }
 
-std::optional<Stamping> ClusterClock::Stamp(const std::vector<Verdict>& verdicts) {
+std::optional<Stamping> ClusterClock::ReadWall(const std::vector<Verdict>& verdicts) {
   const WallReading wall = WallReading::Take();
   last_ = std::max(At(wall.at), last_ + 1us);
   const auto commit = std::ranges::find_if(

@@ -1,7 +1,7 @@
 // The timeline against true time (F9): made-up leaders feed it through Dater, among freezes,
 // pauses, restarts and wrong clocks, and every answer is checked against when each commit was
 // really made.
-#include "layers/timeline.h"
+#include "time/evidence/timeline.h"
 
 #include <map>
 #include <random>
@@ -11,8 +11,8 @@
 
 #include "base/limits.h"
 #include "layers/format2.h"
-#include "sequencer/dater.h"
-#include "sequencer/wall_readings.h"
+#include "time/readings/dater.h"
+#include "time/readings/wall_readings.h"
 
 namespace varve {
 namespace {
@@ -327,8 +327,8 @@ TEST(DatesAfterALateWrite, DoNotLackItIfMostClocksAreUnderTwoSecondsFast) {
 
 TEST(LeadersWord, SaysNothingOfATimestampThatASlewCouldHaveMadeAfterIt) {
   View view;
-  view.freshness.clock = ClusterTime{kStart};
-  view.freshness.clock_at = {};
+  view.heard.time = ClusterTime{kStart};
+  view.heard.at = {};
   EXPECT_TRUE(view.WritersTime(kStart - kClockGrain, {}));
   EXPECT_FALSE(view.WritersTime(kStart - 1ms, {}));
 }

@@ -1,4 +1,4 @@
-#include "sequencer/dater.h"
+#include "time/readings/dater.h"
 
 #include <algorithm>
 

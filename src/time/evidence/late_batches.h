@@ -3,7 +3,8 @@
 #include <optional>
 #include <vector>
 
-#include "layers/calendar.h"
+#include "time/evidence/calendar.h"
+#include "time/evidence/heard_clocks.h"
 
 namespace varve {
 
@@ -28,7 +29,9 @@ class LateBatches {
   // Nothing is known of the batches in a checkpoint that was cut at `cut_ts`.
   explicit LateBatches(Timestamp cut_ts) : cut_ts_(cut_ts) {}
 
-  void Add(const Entry& entry) { entries_.push_back(entry); }
+  // A batch whose commits begin at `first` is being applied. `heard` is its writer's word, if any.
+  void Add(Timestamp first, ClusterTime closed, Slot slot, Instant read_at,
+           const HeardClock& heard);
   // When its clock said `now`, the leader had confirmed just the slots up to `confirmed`. Since its
   // last word, only those in `late` had taken over kLongestUnderWay.
   void HearLeader(ClusterTime now, Slot confirmed, const std::vector<LateConfirmation>& late);

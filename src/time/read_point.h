@@ -1,4 +1,5 @@
-// Which View, and which timestamp in it, may answer a read.
+// One of this folder's two entry points: it resolves a `When` to the timestamp that a View may
+// answer it at. cluster_clock.h stamps a batch.
 #pragma once
 
 #include "layers/view.h"
