@@ -18,6 +18,9 @@ Nineteen files named the space of tokens, and `Tree::runs` took any space but th
 | An array of runs in `Tree` | The stored layout has the two lists before the blobs, and a third must follow the optional fields. So `Tree` keeps its fields, with an array of pointers to them. |
 | A header that already holds a deadline | That is expiry itself, and half of it would have been a trap. See below. |
 
+**Cost.** `layers_bench` with 100,000 rows, which ingests, reads and scans, ran 21.785 billion instructions before and 21.802 billion after: 0.08% more.
+That is one run of each under Callgrind. The machine was too busy to time them.
+
 ## What expiry must still do
 
 - A scan under `KEYSONLY` does not decompress payloads, so it cannot see a header.
