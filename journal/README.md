@@ -13,6 +13,7 @@ describes it as it is now.
 - [The job that Varve is built for, and how it is measured](main-job.md)
 - [How other engines pin, adopt and retire checkpoints](prior-art.md)
 - [Why the source is divided as it is](source-layout.md)
+- [Seams for expiry, indexes and other features](seams.md)
 
 ## The log and leadership
 
@@ -32,6 +33,7 @@ describes it as it is now.
 - [The speed of conditional writes and bulk loads](write-path.md)
 - [Where a write's time goes](a-writes-wait.md)
 - [How old roots are deleted safely](deleting-roots.md)
+- [Who sits on a panel](seats.md)
 
 ## Clocks
 
@@ -42,6 +44,7 @@ describes it as it is now.
 - [Dates and ages from logged evidence](dates-and-ages.md)
 - [How a follower answers `LATEST`: probes, read leases or lulls](latest-reads.md)
 - [Fresh reads in one round trip, and the end of lulls](fresh-reads.md)
+- [Dates at which a write's confirmation was never logged](dates-in-doubt.md)
 
 ## Reads
 
@@ -85,6 +88,7 @@ describes it as it is now.
 - [Resuming a first backup](resuming-a-backup.md)
 - [Migrating a log to format 3](migration.md)
 - [Optional fields, and upgrades that roll](rolling-upgrades.md)
+- [Only the release before this one runs beside it](old-releases.md)
 
 ## Load and the network
 
@@ -99,6 +103,7 @@ describes it as it is now.
 - [A fan-out that follows the leader's link](fan-out.md)
 - [Outlasting things that hang](hangs.md)
 - [Peer links always use TLS](peer-links.md)
+- [Riding out trouble at the store](riding-out-trouble.md)
 
 ## Clients and tools
 
@@ -110,6 +115,7 @@ describes it as it is now.
 - [Histograms and the slow log](seeing-waits.md)
 - [What makes a second slow](worst-second.md)
 - [Import, export, the Python client and the package](tools-and-python.md)
+- [What `import` guesses about a CSV file](csv-guesses.md)
 
 ## Speed and scale
 
@@ -123,6 +129,7 @@ describes it as it is now.
 - [Comparing Varve fairly with other systems](peers.md)
 - [What the fixes of 0.2.0 cost in speed](cost-of-fixes.md)
 - [The main job on default settings, against 0.2.0](main-job-on-defaults.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Testing
 
@@ -145,3 +152,4 @@ describes it as it is now.
 - [A review of four proofs that no server can fix a bug](review-of-four-proofs.md)
 - [What came of the leads](leads.md)
 - [A review of the later arguments that no fix can exist](review-of-later-proofs.md)
+- [Clients' records, checked after the last fix](record-after-the-last-fix.md)

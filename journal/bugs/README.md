@@ -5,7 +5,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
-| [An age shows a write too soon, across a stall under a leader of 0.3.0](ages-across-a-stall-of-an-old-leader.md) | open | none yet |
 | [Just after a stall of the store, an age gets ERR though the clocks are right](ages-refused-after-a-stall.md) | open | none yet |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
@@ -17,13 +16,14 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A small store can be full again just after it has room](full-again-just-after-room.md) | open | none yet |
 | [A store that has no room, no reserve and no garbage has no leader](full-store-without-leader.md) | partly fixed | none |
 | [Valkey GLIDE cannot be given several nodes' addresses](glide-refuses-several-addresses.md) | open | none |
+| [`import` stores another header, or free text, among keys that are words](import-stores-words-as-keys.md) | not a bug. Such a line is valid CSV, and is stored as a row. The rules and tests below were removed. | a real row that looks so takes `--headers keep` |
+| [`import` took a second table with other names for rows of the first](import-takes-a-table-of-other-names.md) | not a bug. Such a line is valid CSV, and is stored as a row. The rules and tests below were removed. | a real row that looks so takes `--headers keep` |
 | [Single connections waited 4 to 6 s after some failovers](long-waits-after-failover.md) | not reproduced | none |
 | [One read of very many uncached keys times out on a distant store](many-uncached-keys-time-out.md) | not a bug, and now documented | none |
 | [Defences that only a private network supplies](missing-defences.md) | open. Each needs a new feature, and none was tried. | none yet |
-| [A new leader can refuse near deadlines though no time was lost to a freeze](new-leader-overstates-lost-time.md) | open | none yet |
+| [A new leader can refuse near deadlines though no time was lost to a freeze](new-leader-overstates-lost-time.md) | partly fixed | one optional field in the state |
 | [No large value committed on a MinIO that took 0.7 s over a request](no-time-to-upload.md) | open | none yet |
 | [An earlier build waits, and does not exit, on a store whose only mark is in the log](old-build-waits-on-a-marked-log.md) | not a bug of this release, and now documented | none |
-| [A leader of 0.2.0 acknowledges a write after the upgrade, if the store lets its creates replace objects](old-leader-replaces-its-fence.md) | open | none |
 | [An operator's wrong word to `backup` or `restore` is believed](operators-wrong-word.md) | open. No fix can exist. | none |
 | [With deputies, a long stall ends fresh reads, and nobody succeeds a panel that is gone](outages-with-deputies.md) | open | none |
 | [TSan now and then reported a race inside OpenSSL](race-report-in-openssl.md) | not a bug of the product, and the report is avoided | a node decodes all of its authorities as it starts |
@@ -33,7 +33,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A proxy that repeats an old write, while MinIO hides the log's end, loses a write](repeated-write-lowers-a-mark.md) | open. No fix can exist. | none |
 | [Eight elections in a row that are cut short leave no leader on MinIO](rounds-run-out.md) | open. It came with the fix of [a worse bug](false-miss-loses-writes.md). | none |
 | [A planned handover refuses writes if MinIO is distant](slow-handover-refuses-writes.md) | open | none yet |
-| [After a stall of a store that was already too slow, dates show a write 5 s before LATEST did](slow-leader-serves-reads-unheard.md) | partly fixed | on a store that is too slow for the lease, a leader with followers and no deputies holds `LATEST` and `RECENT` until its next record is confirmed |
 | [After slow replies from the store, near deadlines are refused for a minute](slow-replies-taken-for-lost-time.md) | open | none yet |
 | [Smaller refusals and needless failovers](smaller-refusals.md) | open | none yet |
 | [A node that starts while the log stands still takes that for a freeze](stalled-log-taken-for-freeze.md) | open, for a node with neither a host clock nor `--trust-clock` | none |
@@ -66,8 +65,10 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An age that reached past a restart was too young](age-too-young-after-restart.md) | fixed | The cluster's state gains a field. |
 | [A cut-off follower's ages were too young after short freezes of the leader](age-too-young-on-a-cut-off-follower.md) | fixed | an age that counts from the newest batch is older by the time that the batch took to arrive. A follower with a trusted clock that hears its leader, but is over 5 s behind the log, now refuses ages, as one without always did. |
 | [Changes of leader made reads by age too young](age-too-young.md) | fixed | an age that reaches back past a step by the majority of clocks gets `ERR`. The cluster's state has one more added field. |
+| [An age shows a write too soon, across a stall under a leader of 0.3.0](ages-across-a-stall-of-an-old-leader.md) | fixed | ages that reach back to a leader of 0.3.0 or earlier get `ERR` |
 | [An age was refused just after a change of leader](ages-wait-for-evidence.md) | fixed before its release | a new leader lists about a second of the log, where it listed one record; an age that the clocks leave in doubt gets `ERR` after 2.5 s |
 | [A store that rounds its dates up disputed every leader's clock](amazon-rounds-dates-up.md) | fixed before its release, but never run on Amazon S3 | on Amazon's S3, a slow clock can go unnoticed for 1 s more, and dates beside a crash are refused for 1 s longer |
+| [Any server that called itself `AmazonS3` was trusted as Amazon's](any-server-passes-for-amazon.md) | fixed | Amazon's S3 behind a proxy, or under a name of the operator's, needs `VARVE_S3_IS_AMAZON=yes`. |
 | [`repin` raised a refusal after it had been applied](applied-repin-reported-refused.md) | fixed | none |
 | [The audit blamed a failover for a date that a later outage left unsettled](audit-blames-a-failover-for-an-outage.md) | fixed, in the audit | none |
 | [A backup that ended during a restore deleted what the restore needed](backup-during-restore.md) | fixed | none |
@@ -83,6 +84,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node replaced a good certificate with one that peers refuse](bad-renewal-replaces-good-certificate.md) | fixed, if a peer answers | a new authority takes three steps, or a restart. A renewal takes 2 s longer. |
 | [The benchmark overwrote real rows](bench-overwrites-real-keys.md) | fixed | a load onto an earlier run's rows first reads them all |
 | [Blobs stayed small once a wide store had become slower](blobs-stay-small-on-a-slower-store.md) | fixed | one more request for each blob, while even the quickest takes over 0.6 s |
+| [A boot script made an empty cluster on a volume that was not mounted](boot-script-makes-a-cluster.md) | fixed for `init --if-needed`. A plain `init`, `up`, a first `backup` and `restore` are still taken at their word. | a store in a directory needs one `varve init` by hand before a script may rely on `--if-needed`. |
 | [A node that started before its network advertised loopback for good](boot-without-link.md) | fixed | on a machine with no network, a wildcard listener needs `--advertise` |
 | [A bucket's expiry rule went unnoticed](bucket-expires-live-objects.md) | fixed, as far as a client of the bucket can. It cannot keep a new rule from deleting objects that are already old enough | two short listings and two `HEAD`s in each trial, which a leader runs every 30 s. |
 | [The build called itself 0.3.0](build-has-the-last-releases-number.md) | fixed | none |
@@ -103,9 +105,11 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Commits stalled while the reserve took its inodes](commits-wait-for-inodes.md) | fixed before its release | the reserve takes its inodes 64 records sooner |
 | [A leader deleted a store that was nested under its complaints](complaints-delete-nested-store.md) | fixed | none |
 | [CONFIG SET of several pairs could apply in part](config-set-half-applied.md) | fixed | the peer protocol's command for settings holds a list |
-| [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed, but for the copies that are listed below | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it; a disk that moves to another machine after a crash needs `takeover --store-has-moved` |
+| [A write that was confirmed just after a freeze was dated from before it](confirmed-at-a-thaw.md) | fixed | if a leader dies within a second of a leap of its wall clock, dates are refused from its last second's writes to the next leader's start |
+| [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed, but for an image of a disk. The other copies that are listed below were refused later. | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it; a disk that moves to another machine after a crash needs `takeover --store-has-moved` |
 | [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. After 32 changes of leader since its last backup, a cluster needs `--not-a-copy` once. So does one whose last backup recorded no leader, is below the horizon, and has had its newest row changed. |
 | [A node that had read a slot's loser said `CORRUPT` of a sound log](corrupt-after-a-slots-loser.md) | fixed | A node that finds a confirmed slot empty first reads its unconfirmed records again, at two gets each. |
+| [A crowd of TLS clients that reconnected at once never got in](crowd-never-gets-in.md) | fixed | while over 0.1 s of handshakes are waiting, they get half of a thread's time. A TLS client that sends nothing has up to 1.25 s more to log in. |
 | [A crowd of large pages waited many seconds for memory](crowd-of-pages-waits-for-memory.md) | fixed for pages | a page that has waited 2 s has at most 256 rows |
 | [The wrong row of a CSV file counted as its header](csv-wrong-header.md) | fixed | a file of one column is held back for its first 100 lines. Its rules for a second header [lost rows](import-guesses-what-is-data.md), and were replaced. |
 | [A cut that began inside a handshake was not noticed](cut-in-handshake.md) | fixed | a system call for each accepted connection; after a handshake that had to be resent, the first writes wait 0.25 s |
@@ -118,6 +122,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A date or an age showed a write that landed long after it](date-shows-write-that-landed-later.md) | fixed, but for [writes that land within 0.5 s](dates-that-are-not-exact.md) | a line of the calendar for each late batch |
 | [Two steps of the clock made every date between them unreadable](dates-between-two-steps.md) | fixed | the cluster's state has one more added field, of at most 16 spans. |
 | [Deleted values can stay in a quiet store for good](deleted-data-never-freed.md) | fixed | a step of compaction looks up each sample that it newly draws, in the runs above it |
+| [Deputies were picked by name, so one zone often held the whole panel](deputies-share-a-zone.md) | fixed | none |
 | [Reads and writes stood still for 10 to 40 ms as a node opened more files](descriptor-table-stalls.md) | fixed | up to 512 KiB of the kernel's memory for each process, and one such wait at the start |
 | [Followers of a dismissed leader understated their lag](dismissed-leader-understates-lag.md) | fixed | with deputies, a follower's lag reads up to 50 ms higher |
 | [While a clock is disputed, a stalled write shows too soon](disputed-clock-hides-a-stall.md) | fixed | one more line of the calendar for each such stall, and in a cut one for each batch that is in flight |
@@ -144,7 +149,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An empty value turned a flag on](empty-value-sets-flag.md) | fixed | none |
 | [Stale reads when every clock that a read relies on has stopped](every-clock-stopped.md) | fixed for default settings. For the rest, no fix can exist. | a node that reads its hypervisor's clock makes the round trip for fresh reads, unless it has `--trust-host-clock` |
 | [A large transaction that waited through a long pause was applied](exec-outlives-long-pause.md) | fixed | after a pause of over 5 s, a connection with 16 KiB waiting rests for 0.25 to 1 s, and a transaction that was open across the pause gets `LAGGING` |
-| [A write that Python's `execute` gave up on could land later](execute-has-no-deadline.md) | fixed, unless the node runs 0.3.0 | such a call is given up after `timeout`, like any write, and raises 3 s after that. A `GETDEL` of a huge value from a slow store may need a longer `timeout`. |
+| [A write that Python's `execute` gave up on could land later](execute-has-no-deadline.md) | fixed. The client no longer drops the deadline for a node of 0.3.0 (Old releases). | such a call is given up after `timeout`, like any write, and raises 3 s after that. A `GETDEL` of a huge value from a slow store may need a longer `timeout`. |
 | [Python's `execute` could name a shared connection](execute-names-a-shared-connection.md) | fixed | `execute("CLIENT SETNAME", ...)` raises `ValueError` |
 | [A leader that stopped on a rollback left a record beyond the gap](exit-on-rollback-spoils-snapshot.md) | fixed | A node that must stop waits up to 2 s for its creates. A create is followed by another reading of the id if it takes 250 ms longer than the last reading did. |
 | [All nodes exited together when their S3 key expired](expired-key-stops-every-node.md) | fixed | a service that takes its key from another file than `/etc/varve/environment` must name it in `VARVE_ENVIRONMENT_FILE`, or restart the node itself |
@@ -162,7 +167,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A sync that followed a failed one was trusted](failed-directory-sync.md) | fixed | none. A create makes the same calls as before, in another order. |
 | [A failed export passed for a whole one](failed-export-looks-whole.md) | fixed | `export` to a closed pipe now exits with 1, and the output of a failed export is not valid JSON Lines |
 | [A failed sync, a crash and a power cut left a gap in the log](failed-sync-then-crash.md) | fixed | with no journal, two `fchmod`s for each record, and a copy of one that a reader finds unsynced, which needs room |
-| [MinIO's "not found" cut the log short, and let two nodes lead](false-miss-loses-writes.md) | fixed, for epochs that this release begins | on S3 servers other than Amazon's, one more request in a row for each commit and four or five for each election. While an object that they need is out of sight, writes and failovers wait. |
+| [MinIO's "not found" cut the log short, and let two nodes lead](false-miss-loses-writes.md) | fixed. No node follows or succeeds an epoch that has no latches (Old releases). | on S3 servers other than Amazon's, one more request in a row for each commit and four or five for each election. While an object that they need is out of sight, writes and failovers wait. |
 | [One false "not found" stopped nodes, or was reported as a rollback or as damage](false-miss-stops-nodes.md) | fixed | on S3 servers other than Amazon's, a store that truly lost an object gives `UNAVAILABLE` and a warning, not `CORRUPT` and an exit |
 | [A starting node exited when MinIO wrongly said that its bucket was missing](false-missing-bucket-ends-a-start.md) | fixed | on MinIO, a new node takes 3 s to refuse a mistyped bucket, or 5.3 s with several drives, and waits while one is away. A node that has served waits for it without limit, and logs why |
 | [A write with a very far deadline overflowed the leader's clock arithmetic](far-deadline-overflows.md) | fixed | none |
@@ -180,7 +185,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A follower acknowledged a write whose record a late fence then replaced](forwarded-write-acknowledged-without-twin.md) | fixed | that of [the rule that cures it](late-twin-blocks-the-log-for-good.md), whose limits apply |
 | [A freeze that made fast clocks right let a write pass its deadline](freeze-that-sets-clocks-right.md) | fixed | when a store's slow clock is set right, writes with nearer deadlines than that step get `OVERLOADED` for a minute |
 | [A machine that was frozen with its clock gave stale reads](frozen-clock-stale-reads.md) | fixed | without a host clock or `--trust-clock`, each `LATEST`, `RECENT` and age read waits for a shared round trip to the leader and the store, there are no lulls, and such reads wait while the store is stopped. Peers have one more message. |
-| [A thawed leader committed a write whose call had ended](frozen-leader-outlives-deadline.md) | fixed for a loss that the store's clock shows, and deadlines of up to a minute | unless the leader's clock counts freezes, a write with `NOTAFTER` waits for one more request to the store, and so do the writes behind it. Clients report an unknown outcome 3 s later. If the store's clock alone leaps ahead, writes with nearer deadlines get `OVERLOADED` for about a minute. |
+| [A thawed leader committed a write whose call had ended](frozen-leader-outlives-deadline.md) | fixed for a loss that the store's clock shows | unless the leader's clock counts freezes, a write with `NOTAFTER` waits for one more request to the store, and so do the writes behind it. Clients report an unknown outcome 3 s later. While the store's clock is over 1.5 s ahead of the cluster's, writes with nearer deadlines get `OVERLOADED`. |
 | [A leader whose clock stood still wrote no twin, and a late fence could replace its record](frozen-leader-writes-no-twin.md) | fixed | only on an S3 server that is or may be MinIO. Each record takes three requests for two, in the same two round trips. Each try to take over takes three more requests, beside its others, which can add one round trip. If another try has bid already, it takes six, and can add four. An ended epoch keeps its last bids for good, usually one of a single byte |
 | [With deputies, a thawed leader showed a write absent after its deadline](frozen-panel-outlives-a-deadline.md) | fixed | while a write with `NOTAFTER` is on its way to the store, fresh reads wait for the store despite deputies, unless the leader's clock counts freezes. In a stall they then end at once, not at the deadline. |
 | [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | fixed | a backup that runs out of room copies its changes twice, and writes a root for each step. The first gigabyte of a backup or a restore has about five times as many tables. |
@@ -215,7 +220,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [On a MinIO 0.95 s away, a write to an idle cluster got UNKNOWN](heartbeats-bunch-on-a-slow-store.md) | fixed before its release | none |
 | [A write that was held after a pause could take over 4 s](held-write-outlasts-four-seconds.md) | fixed | such a write has up to 0.75 s less to get its verdict |
 | [A leader that missed the newest roots left a store on which no node started](hidden-root-outranks-later-ones.md) | fixed | on S3 servers other than Amazon's, a create, a listing and a delete for each checkpoint, and up to one listing in 2 s for each node |
-| [With MinIO's drives away in turn, `restore` gave an older backup as the latest](hidden-root-restores-an-older-backup.md) | fixed, unless the backup that stopped was run with 0.3.0, and drives hid from it the voucher of the one before, but not its root or manifest | one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it. Each root takes about seven more small requests. After a backup that stopped as it committed, or one of an earlier release, `backup` and `restore --at LATEST` wait 2.3 s, and fail while a drive is away |
+| [With MinIO's drives away in turn, `restore` gave an older backup as the latest](hidden-root-restores-an-older-backup.md) | fixed. Release 0.3.0 refuses a backup store once that has a backup in format 4 (Old releases). | one more create and delete for each backup to MinIO. A backup fails if the store hides the one before it. Each root takes about seven more small requests. After a backup that stopped as it committed, or one of an earlier release, `backup` and `restore --at LATEST` wait 2.3 s, and fail while a drive is away |
 | [`init`, `restore` and `backup` replaced a store that absent drives hid](hidden-store-taken-for-empty.md) | fixed, but open where a proxy hides every sign that the server is MinIO | no store is made in MinIO while one of its drives is away. Behind a proxy that drops MinIO's headers, even a lone drive needs `admin:StorageInfo`. |
 | [HISTORY stopped at 100,000 versions with no sign](history-stops-silently.md) | fixed | none |
 | [A held write was applied though its client had closed in time](hold-ends-before-the-close-is-seen.md) | fixed | a write that is held after a cut or a pause waits 1 ms longer for each 0.25 s |
@@ -231,18 +236,17 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node on an image of a live 0.3.0 member's disk took the lead](image-of-an-old-members-disk.md) | fixed | with deputies, if all of a 0.3.0 panel was killed and is then upgraded, nobody leads until `takeover --panel-is-dead` |
 | [`import` still dropped that character in a file of one column](import-drops-mark-in-only-column.md) | fixed | none |
 | [`import` dropped a character after a line break in a quoted cell](import-drops-mark-inside-cell.md) | fixed | none |
+| [`import --totals skip` dropped the place whose code is `SUM`](import-drops-the-code-sum.md) | fixed | a subtotal in the middle of a file is now stored as a row |
 | [`import` dropped rows that resembled the header, and stored decoration as keys](import-guesses-what-is-data.md) | fixed | some files that used to pass now stop with a message, and need one option. Importing a million rows takes the same CPU time, about 1 s. |
 | [An import from a quiet pipe never reported a failure](import-hangs-on-quiet-pipe.md) | fixed | none |
 | [`import` committed nothing while rows trickled in](import-holds-rows-that-trickle.md) | fixed for whole lines. Open where the pipe pauses within a line. | a slow pipe makes about a commit a second |
-| [`import` overwrote or dropped rows, and exited with 0](import-judges-rows-by-one-cell.md) | fixed for these files. [A line that is written just like the data](import-stores-words-as-keys.md) still passes. | some sound files now need `keep`, such as one whose first column can hold `Total`. In a pipe, a row after a blank line waits for the next line. |
+| [`import` overwrote or dropped rows, and exited with 0](import-judges-rows-by-one-cell.md) | gone with the guesses. A row that fits the header is data. | some sound files now need `keep`, such as one whose first column can hold `Total`. In a pipe, a row after a blank line waits for the next line. |
 | [The last line of an import had no timestamp, or a misleading count](import-last-line.md) | fixed | `import` remembers up to a million hashes of keys, about 18 MB |
 | [Over a narrow link an import timed out its own commits](import-narrow-link.md) | fixed | an import starts with 2 commits under way, and reaches 16 after three round trips |
 | [A suspended import sent a commit again after its token had expired](import-resends-after-stop.md) | fixed | a commit that has been in doubt for 60 s is given up |
 | [One node with no room for clients stopped every import](import-stops-at-busy-node.md) | fixed | none |
 | [`import` stopped at plain rows that 0.3.0 read rightly](import-stops-at-plain-rows.md) | fixed. It came with the fixes for [a second table](import-takes-a-table-of-other-names.md) and [a second header](import-stores-words-as-keys.md). | a header with only a faint sign is stored as a row again, and so are its table's rows until one repeats a key |
 | [Ctrl-C made `import` store the half row of a dying writer](import-stores-half-a-row.md) | fixed. It came with [the wait after a signal](import-writes-after-it-has-exited.md), and was in no release. | a pipe whose last line has no line end takes 0.2 s longer |
-| [`import` stores another header, or free text, among keys that are words](import-stores-words-as-keys.md) | fixed where the line is set apart, or differs from the keys. Elsewhere no reader can tell. | a real row that looks so takes `--headers keep` |
-| [`import` took a second table with other names for rows of the first](import-takes-a-table-of-other-names.md) | fixed where a gap or a Markdown rule sets it apart. [The rest](import-stores-words-as-keys.md) has no sign. | a real row that looks so takes `--headers keep` |
 | [A row of a failed import landed on a newer value](import-writes-after-it-has-exited.md) | fixed | an import that fails, or is stopped with a commit unanswered, exits up to about 9 s later, and more on a narrow link |
 | [An incremental backup asked for more than a node's buffers hold](incremental-backup-never-fits.md) | fixed | none |
 | [`init --if-needed` passed a restore that had not finished](init-passes-unfinished-restore.md) | fixed | none |
@@ -258,6 +262,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A killed `export > FILE` could pass for a whole one](killed-export-to-file-looks-whole.md) | fixed | about one row in 250 of a redirected file has a space or two after its brace, so its bytes differ from those of `export FILE` |
 | [A follower that was behind idled between failed reads of the log](lagging-between-tries-to-read-the-log.md) | fixed | While its reads of the log fail, a follower tries up to 20 times a second, as often as it polls a sound store. It was 2 to 4 times. |
 | [On a slow store, no leader ever regained a lease](lapsed-lease-never-regained.md) | fixed | on a store whose requests take over a quarter of the lease, a failover waits for four requests' time, not the lease |
+| [A batch of several records was dated before its last one was confirmed](large-batch-dated-before-it-is-confirmed.md) | fixed | none |
 | [A leader that had once run short of room never repacked a large blob](large-blob-never-repacked.md) | fixed | in a store that stays tight, a try for room fills it for a moment, at most every 10 minutes in the end |
 | [A read that was too large failed alone, and its transaction's delete committed](large-read-in-multi-half-applies.md) | fixed | none |
 | [The seed with 256 nodes outlasted the test runner's timeout](large-seed-outlasts-its-runner.md) | fixed | that test takes about 10 minutes of one core |
@@ -294,6 +299,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A leader that was frozen with its clock acknowledged writes after the store had lost its successor's claim](lost-claim-frozen-leader.md) | fixed | each look is two requests, side by side |
 | [A store that lost a claim let a paused leader lead beside its successor](lost-claim-opens-the-gate.md) | fixed before its release | four to eight more looks a second |
 | [A new leader made up too little of the time that the last batch took](lost-second-not-made-up.md) | fixed | none |
+| [With deputies, a follower that had lost the store refused ages](lost-store-refuses-ages.md) | fixed | while its store is lost, a follower's ages wait 50 ms longer, or 250 if its requests hang |
 | [A directory that loses its last records is served in silence](lost-tail-with-no-note.md) | fixed, but for the last second, and for a store that is put back whole | in a directory or on Amazon's S3, a listing, a create and a delete each second; accepting a loss takes one more `rm` |
 | [A lower `--keep` did not help a full backup store](lower-keep-makes-no-room.md) | fixed | a backup store holds a step of compaction's room as filler, as a cluster's store does. That is about a tenth of a store of 100 MB, as much again for one of under 1 MB, and a few hundred MB for a large one. A backup that is given a lower `--keep`, finds the store full and then fails may have dropped the backups beyond that number. |
 | [In a full store on MinIO, a lower `--keep` dropped backups and made no new one](lower-keep-outruns-minios-trash.md) | fixed | such a backup can take half an hour with MinIO's defaults, and holds its pin meanwhile. One that can never fit fails 7 minutes later than it did |
@@ -327,17 +333,20 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node served an empty cluster in place of its own](old-cache-new-cluster.md) | fixed | one synced write of a small file at each start. To move a node to an unrelated cluster, or to a second restore of the same backup, delete `confirmed` in its cache directory. |
 | [A replaced cluster took its backup store back](old-cluster-taken-back.md) | fixed | A cluster that release 0.1.0 restored is refused by a store whose newest backup names another cluster. |
 | [A leader of 0.3.0 ignored a new node's deadlines](old-leader-ignores-deadlines.md) | fixed | while 0.3.0 leads, such a change that is late gets `OVERLOADED` and not `LATE`, unless it is a write with no token |
+| [A leader of 0.2.0 acknowledges a write after the upgrade, if the store lets its creates replace objects](old-leader-replaces-its-fence.md) | fixed. A store that can replace objects is upgraded offline, with its old nodes stopped (Old releases). | none |
 | [On a slow store, an unreachable leader won its own handover again and again](old-leader-wins-its-handover.md) | fixed | if a named successor fails on a slow store, the others wait nine requests' time, not a lease. The old leader waits an eighth of a lease and twelve requests more. |
 | [A node that outlived its store destroyed the cluster restored there](old-node-on-restored-store.md) | fixed | one get beside each create (in parallel, so a commit waits no longer than for its create), one before each delete, two around each root, and one a second on each node |
 | [A deposed leader answered an old question with its successor's proof](old-question-new-proof.md) | fixed, and never released | one comparison for each question |
 | [An older build hung on a newer store, or went on to harm it](old-release-hangs-on-new-store.md) | fixed | format: version 2 in `cluster`, records and roots, so there is no way back but a backup |
-| [A store that an earlier release restored and then served answers for the time that it had lost](old-restore-already-served.md) | fixed, unless the backup held no rows | a store from before 0.2.0 that was never restored can lose the timestamps between its horizon and its next write |
+| [A store that an earlier release restored and then served answers for the time that it had lost](old-restore-already-served.md) | fixed | a store from before 0.2.0 that was never restored can lose the timestamps between its horizon and its next write |
 | [A store that an earlier release restored answered for the time that it had lost](old-restore-answers-lost-time.md) | fixed | none |
+| [A cluster that 0.1.0 restored from an empty backup answered for the time that it had lost](old-restore-of-an-empty-backup.md) | fixed | a young store of 0.1.0 that has made a checkpoint gives `TOOOLD`, and no longer "empty", before its first write. No row is hidden. |
 | [A paused process could name a root of the store that replaced its own](old-root-names.md) | fixed | format: a new cluster's roots have its id in their names; one more get when a process first looks for a root |
 | [A node that outlived its store deleted one object of the new cluster](old-sweep-deletes-first-twin.md) | fixed | one small object stays in each store |
 | [A backup store took a cluster that 0.1.0 had restored from an older backup](older-restore-taken-by-backup-store.md) | fixed | Where 0.1.0 made the newest backup, the right cluster is refused if it has since replaced every row which that backup added. |
 | [One node's malformed address stopped every Python client](one-bad-address-stops-python.md) | fixed | none |
 | [One wrong wall clock had two votes](one-clock-votes-twice.md) | fixed | for up to 10 s after nodes go quiet, the rest may lack a majority for a step. |
+| [Throttling set off trial after trial, and a starting node exited if the store failed for a second](one-failure-taken-for-an-outage.md) | fixed | a restart of the store that fails requests for under 0.25 s is followed only by the usual small trial, within 30 s |
 | [One prompt answer kept a slow deputy on the panel](one-prompt-answer-keeps-a-slow-deputy.md) | fixed | none |
 | [One object that could not be deleted stopped all collection](one-undeletable-object.md) | fixed | none |
 | [One wrong date from the store stopped reads by age](one-wrong-date-stops-ages.md) | fixed | none |
@@ -347,6 +356,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An outage used up the retention and expired pins](outage-uses-up-retention.md) | fixed | history and pins are kept longer by the length of each outage and failover |
 | [A backup that another overtook called a sound store corrupt](overlapping-backup-says-corrupt.md) | fixed | a backup that misses an object looks for a newer root before it fails |
 | [Two exports to one file spoiled it](overlapping-exports.md) | fixed | none |
+| [An overlay was accepted if its disk could not be found](overlay-on-an-unknown-disk.md) | fixed | such a container needs a volume, or `VARVE_ACCEPT_NO_JOURNAL=yes`. That includes an overlay on ZFS, or under a quota that changes its totals. |
 | [An overloaded store costs scans that need only memory](overload-refuses-scans-of-memory.md) | fixed | none |
 | [A request past a size limit made redis-py apply a pipeline four times](oversize-request-repeats-pipeline.md) | fixed | the node reads such a request to its end before it answers |
 | [The loser of two backups left all that it wrote](overtaken-backup-fills-store.md) | fixed | each sweep of a backup lists every table and blob |
@@ -365,6 +375,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A paused candidate of the first release led again, long after an upgrade](paused-first-release-leads-again.md) | fixed | a store that 28b78c3 made keeps that build's roots for good, as it did under that build |
 | [A follower that had been paused led with a clock that was behind](paused-follower-leads-with-old-clock.md) | fixed | none |
 | [A transaction that was overtaken by a pause blamed the store](paused-transaction-blames-store.md) | fixed | none |
+| [A pickup that met a stall of the store pruned rows that it could not read back](pickup-prunes-in-a-stall.md) | fixed | a pickup whose warming fails waits for one more batch |
 | [`PIN LATEST` and `PIN RECENT` could get `TOOOLD`](pin-of-the-present-too-old.md) | fixed | none |
 | [Behind a balancer, a client waited for minutes on a hung node](ping-answered-by-another-node.md) | fixed | a `NODES` in place of a `PING` for each 4 s that a request waits, if the second connection reaches another node. Behind a balancer, a slow read may run on two nodes. |
 | [A pinned read failed on a table that had been collected](pinned-read-misses-collected-table.md) | fixed | a checkpoint that is adopted for a waiting read is not warmed, so the reads after it are slower for a moment. A lost object now gives `CORRUPT`, and not `UNAVAILABLE`. |
@@ -373,12 +384,13 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Without certificates, a peer link was checked only at its start](plain-peer-link-is-not-checked.md) | fixed | at the peak on 16 nodes, about 10% more CPU and 1 ms on a fresh read or a write |
 | [The fault run's test of its own checker failed now and then](planted-trip-did-not-always-fire.md) | fixed | that test takes two to five runs of 20 s, and not one. |
 | [A store whose listings were empty passed the trial](prefix-with-leading-slash.md) | fixed | The trial takes two more listings. |
-| [`import` dropped rows and quotes from printed tables](printed-tables-misread.md) | fixed | cells in such a table are no longer unquoted |
-| [`import` misread some printed tables](printed-tables-still-misread.md) | fixed | none |
+| [`import` dropped rows and quotes from printed tables](printed-tables-misread.md) | gone. Printed tables are now refused. | cells in such a table are no longer unquoted |
+| [`import` misread some printed tables](printed-tables-still-misread.md) | gone. Printed tables are now refused. | none |
 | [A create in one erasure set was taken to have synced another](probe-syncs-another-erasure-set.md) | fixed, but open where a proxy or virtual addressing hides both MinIO's quorums and its drives | a MinIO pool whose sets lie on different servers is refused, which includes any of over 16 servers. With several drives, the key needs `admin:StorageInfo` |
 | [A follower forgot a proof that waited for its record](proof-forgotten-before-its-record.md) | fixed | none |
 | [A follower whose link kept breaking never used its leader's proofs](proof-lost-with-link.md) | fixed | none |
 | [MinIO behind a proxy that hides its name was taken for a safe store](proxy-hides-minio.md) | fixed | Every S3 server but Amazon's needs `VARVE_S3_SYNCS=yes`, and gets MinIO's extra create after a 412. |
+| [A proxy that dropped one header hid a bucket's versioning, and acknowledged writes were lost](proxy-hides-versioning.md) | fixed, unless versioning is turned on between two trials behind such a proxy | one more request in each trial on any S3 server but Amazon's. A key for MinIO needs `s3:GetBucketVersioning`. A bucket whose versioning is on, but leaves out the store's prefix, is refused too. |
 | [A long purge was taken for a stuck leader, for ever](purge-handover-loop.md) | fixed | none |
 | [After a purge of the package, a new install never started](purge-leaves-old-cluster.md) | fixed | none |
 | [A nearly full store keeps its reserve from a purge](purge-never-gets-the-reserve.md) | fixed | a spell of `FULL` lasts until the next flush, and after any job the next step, fit beside the reserve, and the leader writes that much more filler to find out |
@@ -412,6 +424,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A node that never leads showed a record that a late fence then replaced](reader-shows-record-that-fence-replaces.md) | fixed | such a node copies a dead leader's unconfirmed records before it shows them, which takes one more round trip and needs room in the store |
 | [Reads make a slow store seem too slow for the lease](reads-make-store-seem-slow.md) | fixed | up to 50 more connections from a leader to a slow store |
 | [A node with an empty disk said that it was ready](ready-while-cold.md) | fixed | a cold node passes /readyz later, by the time that it takes to fetch its share |
+| [A forged receipt overflowed a timestamp](receipt-at-the-end-of-time.md) | fixed | none |
 | [The Python client's RECENT went back before what history() had read](recent-behind-history.md) | fixed | `history()` of a key with no versions makes a second request |
 | [`RECENT` missed a write that the Python client sent with `execute`](recent-misses-execute.md) | fixed | the first `RECENT` read after an `execute` also sends `NOW`, and so needs a leader |
 | [RECENT missed a write long after its deadline](recent-misses-overdue-write.md) | fixed | a follower that has only the store's word refuses `RECENT` once its newest batch is 6.5 s old, by the store's clock or the cluster's |
@@ -465,6 +478,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [SIGHUP killed a node that was starting](sighup-kills-a-starting-node.md) | fixed, but for the time that the system's loader takes | none |
 | [SIGHUP killed a node silently](sighup-kills-silently.md) | fixed | none |
 | [The simulator let the product excuse its own doubt of the time](simulator-excused-needless-doubt.md) | fixed | none |
+| [A node with a wrong clock exited when it asked about versioning](skewed-clock-fails-the-question-of-versions.md) | fixed before any release had it | none |
 | [Dates of a dispute were served wrongly once the clocks had been slewed right](slewed-dispute-is-forgotten.md) | fixed | if the cluster's clock moves by over 0.1 s during a dispute, those dates stay refused, even where it was the store's clock that was wrong. |
 | [A slot that is locked during a campaign holds it up for 10 s](slot-locked-during-a-campaign.md) | fixed | A record that lands during a campaign is left out if it is unmarked and the store is slow to show it. It was never acknowledged, and the node that took its writes sends them again. |
 | [A slow burst widened a follower's link window](slow-burst-widens-link-window.md) | fixed | after a long wait for a reply, the window takes a few round trips to grow again |
@@ -472,6 +486,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [With two nodes on S3, one slow clock drags the cluster's back](slow-clock-drags-two-nodes.md) | fixed | none |
 | [A directory whose clock was slow cost dates and ages at a cold start](slow-directory-costs-dates.md) | fixed | timestamps are behind by the directory's error until other nodes are heard |
 | [A leader on a slow store, or with a slow way to it, was never replaced](slow-leader-never-yields.md) | fixed | complaints live longer on a slow store |
+| [After a stall of a store that was already too slow, dates show a write 5 s before LATEST did](slow-leader-serves-reads-unheard.md) | fixed | as for any write whose confirmation was never logged |
 | [One slow listing got all of a downtime's dates refused](slow-listing-erases-downtime.md) | fixed, unless no listing succeeds for a minute | new dates, and ages, wait for the listing |
 | [A slow listing was taken for a rollback](slow-listing-taken-for-rollback.md) | fixed | none. In a live epoch a get now takes the place of a listing. |
 | [After a pause, a leader never regained its lease while listings were slow](slow-listings-lease-never-regained.md) | fixed | a leader that dies just after a lapse is waited for three listings' time, if that is over a lease |
@@ -480,11 +495,14 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Pipelined reads with a write behind them got LAGGING if the client read late](slow-reader-gets-lagging.md) | fixed | a pipelined write waits until the `LATEST`, `RECENT` and age reads before it have been fetched, unless they lie between two writes. |
 | [A slow reader that shrank its buffer after connecting was still sometimes reset](slow-reader-is-still-reset.md) | fixed | while such a reader's resend timer is backed off, a cut is noticed only after the next resend, which can be 2 min away |
 | [No node could start on a slow store](slow-store-no-node-starts.md) | fixed | a store that stops answering during a start is given up on 10 s after its last answer (and [one more try](pause-during-start-ends-node.md)), not 10 s after the first request. |
+| [A store with a slow tail deposed a sound leader, again and again](slow-tail-deposes-a-sound-leader.md) | fixed | a store that stalls many requests gets a copy of each of them |
 | [Candidates cut each other short on a store that wrote slowly and read quickly](slow-writes-make-candidates-duel.md) | fixed | with latches, after three claims in a row, a candidate that hangs is allowed at least 2 s, and then up to 8 s. A slow knock is followed by another. |
 | [Full buffers closed small bystanders, whose writes then applied twice](small-holder-evicted.md) | fixed | a transaction of over 64 KiB can get `OVERLOADED` while it is queued, once three quarters of the buffers are in use |
 | [A snapshot's pin was lost, or outlived its use](snapshot-pins-across-forks.md) | fixed | a parent that has closed a snapshot keeps a thread, and sends `PINS` once a minute, while its children use the pin |
+| [If a tenth of requests got 503, nine tenths of uncached reads failed](some-503s-stop-most-reads.md) | fixed | a store with a real limit now refuses about one get in six, where it refused one in twenty |
+| [A staging cluster took over production's backup store](staging-takes-the-backup-store.md) | fixed, unless release 0.1.0 made the restore and recorded no origin | a restored cluster's first backup to the store that it came from needs `--take-over ID`. |
 | [Refused writes end fresh reads in a stall, despite deputies](stall-under-writes-stops-reads.md) | fixed | none |
-| [After a stall of the store's writes, dates showed a write 7 s before LATEST had](stalled-leader-serves-reads-unheard.md) | fixed | while the store takes reads but no writes, a leader with followers and no deputies serves `LATEST` and `RECENT` for one lease, where it did for up to 8 s. They are then held. |
+| [After a stall of the store's writes, dates showed a write 7 s before LATEST had](stalled-leader-serves-reads-unheard.md) | fixed | as for any write whose confirmation was never logged |
 | [One stalled listing kept the logs of earlier epochs for four times as long](stalled-listing-stops-collection.md) | fixed | Where whole listings of the log really take over 3 s, each leader makes one more of them. |
 | [A partly sent value was held whole, and counted in part](stalled-replies-not-counted.md) | fixed | none |
 | [Short stalls halved the writes on a wide link to the store](stalls-shrink-a-wide-link.md) | fixed | on a link that suddenly becomes narrow, the leader takes one more round trip to notice. At 8 Mbit/s some reads are now refused too, in [a case that was already open](bulk-load-collapses-a-narrow-store.md). |
@@ -501,14 +519,15 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A slow but steady reader was closed as stalled](steady-reader-evicted.md) | fixed | none |
 | [One step of compaction fetched small values for minutes, and writes were refused](step-fetches-for-minutes.md) | fixed | a table with many values to move is rewritten once for each 3 s of fetching |
 | [STEPDOWN gave ERR after the lead had moved, and chose nodes that had lost the store](stepdown-err-after-move.md) | fixed | one more field in a probe. A node is refused as a successor for up to a second after one failed reading of the store. |
-| [Whoever could read the store could join as a peer, with no password](store-reader-joins-as-peer.md) | fixed. In an upgraded cluster, that is an hour after the last node of 0.3.0 has left. | nodes with different passwords no longer link. Peers have a version 7, and `cluster` an optional field. Until the change, each node of an upgraded cluster looks at the store every 2 s, and at the change every link is made again. Going back to 0.3.0 then takes one more step. |
+| [A copy of a stopped cluster, or one from just after an election, became a second cluster](stopped-copy-forks.md) | fixed, but for a store that has had no leader since `init`, `restore` or `takeover` | every move of a store needs one `varve takeover --store-has-moved`, and so does a copied folder of `varve up`. A node waits while MinIO's listing lacks the object `cluster`. |
+| [Whoever could read the store could join as a peer, with no password](store-reader-joins-as-peer.md) | fixed. Every peer must prove the password, in an upgraded cluster too (Old releases). | nodes with different passwords no longer link. Peers have a version 7, and `cluster` an optional field. Until the change, each node of an upgraded cluster looks at the store every 2 s, and at the change every link is made again. Going back to 0.3.0 then takes one more step. |
 | [A store whose servers disagreed on the date flooded the leader's log](store-servers-disagree-on-the-date.md) | fixed | none |
 | [A store that became unsafe under a running cluster was used for good](store-turns-unsafe.md) | fixed | A leader makes 34 small creates every 30 s, and 130 after an outage, outside the log's lane. |
 | [A lease that two stalls have stretched holds up a later failover](stretched-lease-outlasts-a-stall.md) | fixed | none |
 | [After a change of leader, a date showed a write that took effect seconds later](successor-dates-a-late-write-early.md) | fixed, unless the leader dies before it can log a late confirmation | a byte in each batch, and about 12 more for each batch that took over 0.5 s |
 | [`takeover` failed in a full or newly upgraded store, and wrote to a later format](takeover-fails-or-oversteps.md) | fixed | none |
 | [A mistaken takeover lost writes, allowed stale reads and forked the log](takeover-of-a-live-panel.md) | fixed, but for reads on a panel whose every clock stood still | with deputies, a commit on Amazon's S3 takes two requests, and reads outlast a stall by only 30 s; a takeover takes 34 s |
-| [During an upgrade, `takeover` outwaited panels that never lapse](takeover-trusts-old-members.md) | fixed | a takeover from a leader of 0.3.0 needs `--panel-is-dead`; fresh reads wait for the store until enough followers are upgraded; nobody leads for 32 s after a takeover by the old tool |
+| [During an upgrade, `takeover` outwaited panels that never lapse](takeover-trusts-old-members.md) | fixed. Nodes of 0.3.0 no longer run beside this release, and `varve upgrade` has replaced `--panel-is-dead` (Old releases). | a takeover from a leader of 0.3.0 needs `--panel-is-dead`; fresh reads wait for the store until enough followers are upgraded; nobody leads for 32 s after a takeover by the old tool |
 | [A node that was frozen with its clock waits for a push from a leader that is long gone](thawed-node-waits-for-a-push.md) | fixed | a follower that hears nothing for 200 ms reads the store, where it waited for up to 3/8 of a lease |
 | [Three seeds get an error that their faults do not excuse](three-unexcused-errors.md) | fixed | see each cause |
 | [Bytes after TLS's goodbye were kept without bound](tls-bytes-after-goodbye.md) | fixed | a TLS hello must fit in one record, or arrive all at once |
@@ -521,6 +540,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A token expired before its write had landed](token-expires-in-a-stall.md) | fixed | tokens are kept longer by the length of each stall |
 | [A copy of a write could outlive its token inside a node](token-outlived-in-node.md) | fixed | a token's row is kept for 210 s, not 105 |
 | [The configuration file was not read as TOML](toml-misread.md) | fixed | the build needs toml++, and text without quotes is now refused |
+| [A request that announced too many arguments got no error](too-many-arguments-refused-late.md) | fixed | such a refusal is counted under no command in the statistics |
 | [A tool kept another cluster's referral, and then exited in a short outage](tool-follows-another-clusters-referral.md) | fixed. It came with [the fix that lets tools follow renamed nodes](login-locks-client-out.md). | if a node and the address that it referred to are both silent, a survey of the nodes takes 4 s, not 2 |
 | [`backup` and `restore` exited with 2 as one drive of MinIO returned and another left](tools-blame-the-store-as-drives-change.md) | fixed | on any S3 server but Amazon's, the tools take 3 s to refuse a mistyped bucket. With several drives they take 2.3 s to refuse an unsafe store. Both exit with 1 if MinIO has a drive away, or withholds its list |
 | [The tools gave up when five neighbouring nodes were silent](tools-give-up-on-lost-zone.md) | fixed | a retry waits up to 2 s for all nodes to be asked |
@@ -537,7 +557,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Two power cuts of MinIO in one election left a gap in the log](two-power-cuts-in-an-election.md) | fixed | a candidate sends two gets of one byte for each unconfirmed record, where it sent one look. No step is added. |
 | [A write could wait at the port without bound](unaccepted-connection-never-stale.md) | fixed | one system call for each accepted connection |
 | [A failover takes up to two leases if the leader's records land unconfirmed](unconfirmed-records-delay-failover.md) | fixed | a write that comes while a create is overdue waits for one more create. A follower reads the store after a push is late by three eighths of the lease, not half. |
-| [A write that its leader never confirmed was dated by its landing](unconfirmed-write-dated-by-its-landing.md) | fixed, if the next leader was in touch with the last or is the same process | a line of the calendar for each such write |
+| [A write that its leader never confirmed was dated by its landing](unconfirmed-write-dated-by-its-landing.md) | fixed | if a leader dies without logging a write's confirmation, dates are refused from that write to the next leader's start. So are ages that fall over about 4 s into that time. |
 | [A write passed its deadline, after a step of the clock that was never dated](undated-step-hides-lost-time.md) | fixed | after such a failover, writes with near deadlines can get `OVERLOADED` for a minute |
 | [After a failed delete, a lost root made `restore` give an older backup](undeleted-manifest-restores-old-backup.md) | fixed before its release | backups fail while an older manifest cannot be deleted |
 | [An unfinished first backup by the next release shuts this one out](unfinished-next-backup-locks-store.md) | fixed | after a later release's `restore`, its new format needs an `UPGRADE` |
@@ -549,12 +569,13 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [One unreadable record lost an acknowledged write](unreadable-last-record.md) | fixed | a node that reads the log's end from the store sends a look beside each get. Nobody leads while the last record exists and cannot be read. |
 | [One follower with no route to its peers deposes a sound leader](unroutable-follower-deposes-leader.md) | fixed | the only survivor of three or more nodes waits a lease, not half of one |
 | [Stores that lose acknowledged writes were accepted](unsafe-stores-accepted.md) | fixed where a node can see the fault, and open where it cannot | one more request to MinIO in each trial. Stores that were accepted are now refused, and a trial on a MinIO that does not sync needs `VARVE_ACCEPT_NO_JOURNAL=yes` too. A key for MinIO needs `admin:ServerInfo`. |
+| [Two requests had a content type that was not signed](unsigned-content-type.md) | fixed | none |
 | [A leader checked its batch only once it was durable](unsound-batch-reaches-the-log.md) | fixed | the leader makes one more pass over each batch's keys, which was not timed |
 | [`UPGRADE` forgets an old node when the lead moves](upgrade-forgets-old-node.md) | fixed | for 10 s, a new leader also refuses for an old node that left up to 10 minutes ago |
 | [An upgrade ended the old log before records that MinIO's absent drives hid](upgrade-misses-hidden-records.md) | fixed for drives that MinIO reports away | while a drive is away, no log of 0.2.0 or earlier is upgraded, and no node of this release succeeds a leader of 0.3.0 |
 | [An upgrade from 0.2.0 loses the last records if MinIO misses them meanwhile](upgrade-misses-the-end-of-an-old-log.md) | fixed where MinIO reports a fault of its drives, and open where it gives no sign | none |
 | [The upgrade broke a live pin in a store that 0.2.0 had made](upgrade-refuses-pinned-past.md) | fixed | none |
-| [An upgrade lost the last writes, if MinIO hid them and reported no drive away](upgrade-trusts-a-late-report.md) | fixed for read errors, for an outage that has just begun, and for a report that is refused. Open if MinIO gives no sign, where no fix can exist. | on a MinIO with several drives, 2.3 s more to close a log of 0.2.0 or earlier, or to succeed 0.3.0, even after its handover or in a store that it only made. Both wait while a drive keeps failing. |
+| [An upgrade lost the last writes, if MinIO hid them and reported no drive away](upgrade-trusts-a-late-report.md) | fixed. On such a store a node refuses an old log, and `varve upgrade --through TS` needs the log to reach that timestamp (Old releases). `tests/e2e/durability/test_offline_upgrade.py` has the tests. What follows is the first fix, which is deleted. | on a MinIO with several drives, 2.3 s more to close a log of 0.2.0 or earlier, or to succeed 0.3.0, even after its handover or in a store that it only made. Both wait while a drive keeps failing. |
 | [One kind of step that did not fit kept all others from freeing a full store](urgent-merges-keep-store-full.md) | fixed | a full store can have more than 16 runs |
 | [A drive of MinIO that was away for a moment stopped a node's service for good](vanished-drive-stops-service.md) | fixed | one more get for each trial |
 | [The Python client failed under another name, and at a link-local address](vendored-client-and-link-local-address.md) | fixed | none |
@@ -573,6 +594,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [Beside a dispute between the clocks, a date lacked a write](weak-evidence-beside-a-dispute.md) | fixed | once a store's clock that was wrong for minutes is set right, dates near the writes of that time stay refused |
 | [DIGEST ran on after its client had gone, and one SCAN could take 5 s](work-outlasts-its-client.md) | fixed | a page of SCAN with a costly pattern is shorter |
 | [A write just after a pause was refused at once as too late](write-after-pause-refused-early.md) | fixed | a follower that was paused for 2 s always dials its leader again, which takes two round trips |
+| [With deputies, a read missed an overdue write that was still waiting for the store's date](write-awaiting-a-date-is-missed.md) | fixed | fresh reads wait for the store, despite deputies, from the arrival of a write with `NOTAFTER`, and not only from its verdict. In a stall of the store, such a write holds them up until it is refused, after about 3 s. |
 | [A write took effect after its deadline, and after the read that had settled it](write-lands-after-its-deadline.md) | fixed | while a write with `NOTAFTER` is past its deadline and not yet in the store, all fresh reads wait, and then get `LAGGING`, with deputies too |
 | [A write that waited through a pause at a port that had just opened was applied](write-waits-at-an-opening-port.md) | fixed | none |
 | [A missing bucket or a wrong key gave exit code 1](wrong-bucket-exit-code.md) | fixed | none |
