@@ -7,7 +7,7 @@
 namespace varve {
 namespace {
 
-using enum Election::Step;
+using enum Election::State;
 using enum Election::Contact;
 
 constexpr Instant kBegin{1h};
@@ -24,13 +24,13 @@ class ElectionTest : public testing::Test {
   void Knock(Duration at, Duration took = 1ms) {
     election_.OnKnocked(kBegin + at, kBegin + at + took);
   }
-  Election::Step LookAt(Duration at, Duration took = 0s) const {
-    return election_.Next(tail_, given_, kBegin + at, kBegin + at + took);
+  Election::State LookAt(Duration at, Duration took = 0s) const {
+    return election_.Next(tail_, given_, kBegin + at, kBegin + at + took).state;
   }
   // Takes each step as it falls due, with a look every millisecond.
   Duration ClaimTime(Duration at = 0s) {
-    for (; LookAt(at) != kClaim && at < 5min; at += 1ms) {
-      if (LookAt(at) == kKnock) Knock(at);
+    for (; LookAt(at) != kClaiming && at < 5min; at += 1ms) {
+      if (LookAt(at) == kKnocking) Knock(at);
     }
     return at;
   }
@@ -44,10 +44,10 @@ class ElectionTest : public testing::Test {
 TEST_F(ElectionTest, ClaimsAsTheLeaseEnds) { EXPECT_EQ(ClaimTime(), 1050ms); }
 
 TEST_F(ElectionTest, ClaimsOnlyByALookThatBeganAfterTheStoreAnsweredAKnock) {
-  EXPECT_EQ(LookAt(5s), kKnock);
+  EXPECT_EQ(LookAt(5s), kKnocking);
   Knock(5s);
-  EXPECT_EQ(LookAt(5s, 10ms), kWait);
-  EXPECT_EQ(LookAt(5010ms), kClaim);
+  EXPECT_EQ(LookAt(5s, 10ms), kWatching);
+  EXPECT_EQ(LookAt(5010ms), kClaiming);
 }
 
 TEST_F(ElectionTest, GivesTheLeaderTimeAfterAStoreThatHeldUpTheKnock) {
@@ -59,8 +59,8 @@ TEST_F(ElectionTest, StartsOverWithEachRecord) {
   Knock(1s);
   Read({.lease = 1s}, 1010ms);
   election_.Watch(tail_, given_.lease_setting, kLinked, kBegin + 1011ms, kBegin + 1011ms);
-  EXPECT_EQ(LookAt(2s), kWait);
-  EXPECT_EQ(LookAt(3s), kKnock);
+  EXPECT_EQ(LookAt(2s), kWatching);
+  EXPECT_EQ(LookAt(3s), kKnocking);
 }
 
 // Twice as long as its own campaign took, and then three rounds.
@@ -81,7 +81,7 @@ TEST_F(ElectionTest, WaitsLongerOnASlowStore) {
 TEST_F(ElectionTest, NamedSuccessorClaimsAtOnceWithNoKnock) {
   given_.stagger = 30ms;
   Read({.handover = Successor{"self"}}, 0s);
-  EXPECT_EQ(LookAt(0s), kClaim);
+  EXPECT_EQ(LookAt(0s), kClaiming);
 }
 
 TEST_F(ElectionTest, LeavesAnotherSuccessorTheTimeThatItNeeds) {
@@ -130,7 +130,7 @@ TEST_F(ElectionTest, WaitsNoLongerForClaimsThatNeverLanded) {
 
 TEST_F(ElectionTest, LeaderThatGaveUpDoesNotWaitForItself) {
   given_.held_last = true;
-  EXPECT_EQ(LookAt(10s), kClaim);
+  EXPECT_EQ(LookAt(10s), kClaiming);
 }
 
 // The leader holds no lease. It last replied at time 0, and there are five members.
@@ -148,8 +148,8 @@ class BallotTest : public ElectionTest {
     election_.Watch(tail_, given_.lease_setting, contact, kBegin + replied_at_, kBegin + at);
   }
   Duration AskTime(Duration at = 0s) const {
-    while (LookAt(at) == kWait) at += 1ms;
-    EXPECT_EQ(LookAt(at), kAsk);
+    while (LookAt(at) == kWatching) at += 1ms;
+    EXPECT_EQ(LookAt(at), kAsking);
     return at;
   }
   // The answers take 1 ms.
@@ -218,7 +218,7 @@ TEST_F(BallotTest, CountsRefusalsOnlyOnceTheLogHasMissedTwoHeartbeats) {
   for (const Duration at : {5ms, 250ms, 500ms}) {
     ASSERT_EQ(AskTime(at), at);
     Ask(at, {{"leader", kRefuses}, {"a", agrees_}, {"b", kRefuses}, {"c", kRefuses}});
-    EXPECT_EQ(LookAt(at + 100ms), at == 500ms ? kClaim : kWait);
+    EXPECT_EQ(LookAt(at + 100ms), at == 500ms ? kClaiming : kWatching);
   }
 }
 

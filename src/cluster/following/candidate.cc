@@ -11,6 +11,8 @@
 namespace varve {
 namespace {
 
+using State = Election::State;
+
 Counter ballots("ballots", "Times this node has asked its peers whether to take over");
 
 constexpr Duration kLongestStagger = 50ms;
@@ -133,15 +135,27 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
 
 Task<Result<bool>> Candidate::SeekSecondOpinion(Instant looked_at, Duration request) {
   const Instant now = Now();
-  const auto step = election_.Next(tailer_.tail(), Circumstances(request), looked_at, now);
-  if (step == Election::Step::kClaim) co_return true;
-  if (step == Election::Step::kAsk) AskPeers();
+  const State state = Enter(election_.Next(tailer_.tail(), Circumstances(request), looked_at, now));
+  if (state == State::kClaiming) co_return true;
+  if (state == State::kAsking) AskPeers();
   TaskScope scope;
   const Future<Status> knocked =
-      step == Election::Step::kKnock ? Start(scope, Knock()) : Future<Status>::Ready(kOk);
+      state == State::kKnocking ? Start(scope, Knock()) : Future<Status>::Ready(kOk);
   if (co_await AwaitBallot(request)) co_return true;
   CO_RETURN_IF_ERROR(co_await knocked);
   co_return false;
+}
+
+State Candidate::Enter(const Election::Step& step) {
+  const int64_t number = tailer_.tail().last_claim;
+  if (step.state == State::kAsking) {
+    spdlog::debug("asking the peers about epoch {}: {}", number, step.reason);
+  } else if (step.state == State::kKnocking) {
+    spdlog::debug("knocking at the store in epoch {}: {}", number, step.reason);
+  } else if (step.state == State::kClaiming && std::exchange(stood_against_, number) != number) {
+    spdlog::info("this node stands to follow epoch {}: {}", number, step.reason);
+  }
+  return step.state;
 }
 
 Task<Status> Candidate::Knock() {
@@ -157,9 +171,16 @@ Task<bool> Candidate::AwaitBallot(Duration request) {
   for (const Instant until = Now() + request; Now() < until && Stands();) {
     if (election_.Resigned(tail)) break;
     const Election::Circumstances given = Circumstances(request);
-    if (Now() >= election_.CarriedAt(tail, given)) co_return true;
-    if (Now() >= election_.AskTime(tail, given)) AskPeers();
-    Instant next = std::min(election_.AskTime(tail, given), election_.CarriedAt(tail, given));
+    if (const auto carried = election_.ClaimingByBallot(tail, given); Now() >= carried.deadline) {
+      Enter(carried);
+      co_return true;
+    }
+    if (const auto asking = election_.Asking(tail, given); Now() >= asking.deadline) {
+      Enter(asking);
+      AskPeers();
+    }
+    Instant next = std::min(election_.Asking(tail, given).deadline,
+                            election_.ClaimingByBallot(tail, given).deadline);
     if (Now() < election_.answers_due()) next = std::min(next, election_.answers_due());
     if (next >= until) break;
     co_await answered_.WaitUntil(next);

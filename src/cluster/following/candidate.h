@@ -39,6 +39,8 @@ class Candidate {
   Election::Circumstances Circumstances(Duration request) const;
   // Whether the peers or the store agree that the holder has failed (F12).
   Task<Result<bool>> SeekSecondOpinion(Instant looked_at, Duration request);
+  // Logs a step that has fallen due, and gives its state.
+  Election::State Enter(const Election::Step& step);
   Task<Status> Knock();
   // Whether a ballot is carried within the time of one request.
   Task<bool> AwaitBallot(Duration request);
@@ -58,6 +60,7 @@ class Candidate {
   std::function<void()> wake_;
   const double place_;  // Among the candidates, from 0 to 1.
   int64_t members_ = 0;
+  int64_t stood_against_ = -1;  // The last number for which it logged why.
   std::optional<Campaign> campaign_;
   Instant campaign_began_;
   // Where the record that confirms a vacant epoch's start has yet to be written.

@@ -24,6 +24,9 @@ constexpr int kSilenceMemory = 50;
 constexpr Duration kTimeForResends = 1s;
 constexpr Duration kLongestWaitAfterOverwrite = 1s;
 
+// For how long after a sign of life a node says that it hears the leader.
+Duration HeardFor(Duration patience) { return patience / 2; }
+
 // For a rival that has asked its peers to count their answers, and claim.
 Duration TimeToClaim(const Election::Circumstances& given) {
   return 200ms + kRequestsToTakeOver * given.request;
@@ -70,7 +73,7 @@ void Election::Watch(const Tail& tail, Duration lease_setting, Contact contact, 
 }
 
 bool Election::Hears(const Tail& tail, const Circumstances& given, Instant now) const {
-  return linked_ && now < LastSign(tail) + ShortPatience(tail, given) / 2;
+  return linked_ && now < LastSign(tail) + HeardFor(ShortPatience(tail, given));
 }
 
 void Election::OnAskedBy(const std::string& rival, const Circumstances& given, Instant now) {
@@ -95,16 +98,17 @@ void Election::OnOverwritten(int64_t number, Instant began, Instant now) {
 
 Election::Step Election::Next(const Tail& tail, const Circumstances& given, Instant looked_at,
                               Instant now) const {
-  if (now >= CarriedAt(tail, given)) return Step::kClaim;
-  if (now >= DueAlone(tail, given)) {
-    if (NeedsKnock(tail, given)) return Step::kKnock;
-    if (looked_at >= KnockSettled(tail, given)) return Step::kClaim;
+  if (const Step carried = ClaimingByBallot(tail, given); now >= carried.deadline) return carried;
+  if (const Step alone = ByStore(tail, given); now >= alone.deadline) {
+    if (alone.state == State::kKnocking || looked_at >= KnockSettled(tail, given)) return alone;
   }
-  return now >= AskTime(tail, given) ? Step::kAsk : Step::kWait;
+  if (const Step asking = Asking(tail, given); now >= asking.deadline) return asking;
+  return {State::kWatching, Due(tail, given), "nothing is due"};
 }
 
 Instant Election::Due(const Tail& tail, const Circumstances& given) const {
-  return std::min({AskTime(tail, given), CarriedAt(tail, given), DueAlone(tail, given)});
+  return std::min({Asking(tail, given).deadline, ClaimingByBallot(tail, given).deadline,
+                   ByStore(tail, given).deadline});
 }
 
 Duration Election::Patience(const Tail& tail, const Circumstances& given, Duration lease) const {
@@ -157,28 +161,31 @@ Duration Election::ShortPatience(const Tail& tail, const Circumstances& given) c
 Duration Election::SilenceToAsk(const Tail& tail, const Circumstances& given) const {
   const Duration patience = ShortPatience(tail, given);
   if (!tail.has_leader()) return patience;
-  return std::clamp(std::max(given.lease_setting, kLeastSilence), patience * 9 / 16, patience);
+  const Duration unheard_by_all = HeardFor(patience * 9 / 8);  // With a margin.
+  return std::clamp(std::max(given.lease_setting, kLeastSilence), unheard_by_all, patience);
 }
 
-Instant Election::AskTime(const Tail& tail, const Circumstances& given) const {
+Election::Step Election::Asking(const Tail& tail, const Circumstances& given) const {
   const Duration patience = SilenceToAsk(tail, given);
-  if (!given.ask_stagger || patience == 0s) return Instant::max();
+  if (!given.ask_stagger || patience == 0s) return {};
   const Instant sign = LastSign(tail);
   const Instant asked_at = ballot_ ? ballot_->began() : kLongAgo;
   // Each time that the silence has doubled.
   Instant due = sign + patience;
   if (asked_at >= due) due = asked_at + Elapsed(sign, asked_at);
-  if (link_lost_at_ > asked_at) due = std::min(due, link_lost_at_);
+  const bool lost_link = link_lost_at_ > asked_at && link_lost_at_ < due;
+  if (lost_link) due = link_lost_at_;
   const Duration deference = given.comes_last ? TimeToClaim(given) : 0s;
-  return std::max({due, tail.lease.over_at(), awaits_rival_until_}) + deference +
-         *given.ask_stagger;
+  due = std::max({due, tail.lease.over_at(), awaits_rival_until_}) + deference + *given.ask_stagger;
+  return {State::kAsking, due,
+          lost_link ? "the link to the leader is lost" : "its holder shows no sign of life"};
 }
 
-Instant Election::CarriedAt(const Tail& tail, const Circumstances& given) const {
-  if (!ballot_ || ballot_->number() != tail.last_claim) return Instant::max();
+Election::Step Election::ClaimingByBallot(const Tail& tail, const Circumstances& given) const {
+  if (!ballot_ || ballot_->number() != tail.last_claim) return {};
   const Duration patience = ShortPatience(tail, given);
   const Duration silence = Elapsed(LastSign(tail), ballot_->began());
-  if (silence < SilenceToAsk(tail, given) && !Died(tail)) return Instant::max();
+  if (silence < SilenceToAsk(tail, given) && !Died(tail)) return {};
   // The refusals show only that this node has lost its links, if all others seem to be dead too, or
   // the leader has written since they began.
   const bool cut_off = ballot_->stands_alone() ||
@@ -187,16 +194,22 @@ Instant Election::CarriedAt(const Tail& tail, const Circumstances& given) const 
   const bool with_refusals =
       !tail.has_leader() || (!cut_off && silence >= 2 * patience &&
                              Elapsed(tail.moved_at, ballot_->began()) >= patience * 3 / 2);
-  return std::max({ballot_->CarriedAt(with_refusals), tail.lease.over_at(), awaits_rival_until_});
+  return {State::kClaiming,
+          std::max({ballot_->CarriedAt(with_refusals), tail.lease.over_at(), awaits_rival_until_}),
+          "most nodes agree that its holder has failed"};
 }
 
 bool Election::WasOverwritten(const Tail& tail) const {
   return tail.last_claim == overwritten_number_ && tail.last_start < overwritten_number_;
 }
 
-Instant Election::DueAlone(const Tail& tail, const Circumstances& given) const {
-  if (NeedsKnock(tail, given)) return KnockTime(tail, given);
-  return std::max(ClaimTime(tail, given), KnockSettled(tail, given));
+Election::Step Election::ByStore(const Tail& tail, const Circumstances& given) const {
+  if (NeedsKnock(tail, given)) {
+    return {State::kKnocking, KnockTime(tail, given), "the log stands still"};
+  }
+  return {
+      State::kClaiming, std::max(ClaimTime(tail, given), KnockSettled(tail, given)),
+      IsVacant(tail, given) ? "nobody holds it" : "the log stands still, though the store answers"};
 }
 
 Duration Election::Knock::Delay(const Circumstances& given) const {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <string_view>
 
 #include "cluster/following/ballot.h"
 #include "log/tail.h"
@@ -41,7 +42,14 @@ class Election {
     bool faces_panel = false;
   };
 
-  enum class Step : uint8_t { kWait, kAsk, kKnock, kClaim };
+  // A node watches until a deadline passes. It then asks or knocks, and watches again, or claims.
+  enum class State : uint8_t { kWatching, kAsking, kKnocking, kClaiming };
+  struct Step {
+    State state = State::kWatching;
+    // When the state begins, or for kWatching when it ends, unless there is news before.
+    Instant deadline = Instant::max();
+    std::string_view reason;  // For the node's log.
+  };
   enum class Contact : uint8_t { kNone, kLinked, kLost };
 
   explicit Election(std::string name) : name_(std::move(name)) {}
@@ -71,11 +79,11 @@ class Election {
 
   // What to do, now that a look which began at `looked_at` has found that the log ends at `tail`.
   Step Next(const Tail& tail, const Circumstances& given, Instant looked_at, Instant now) const;
-  // From when a look leads to a step.
+  // From when a look leads out of kWatching.
   Instant Due(const Tail& tail, const Circumstances& given) const;
-  // When to ask the peers, and from when their answers allow a claim.
-  Instant AskTime(const Tail& tail, const Circumstances& given) const;
-  Instant CarriedAt(const Tail& tail, const Circumstances& given) const;
+  // The peers' opinion needs no look: when to ask for it, and when their answers allow a claim.
+  Step Asking(const Tail& tail, const Circumstances& given) const;
+  Step ClaimingByBallot(const Tail& tail, const Circumstances& given) const;
 
  private:
   struct Knock {
@@ -102,8 +110,8 @@ class Election {
   // When a create of the leader's that was held up with the knock has had time to land.
   Instant KnockSettled(const Tail& tail, const Circumstances& given) const;
   Instant ClaimTime(const Tail& tail, const Circumstances& given) const;
-  // When the store's opinion next calls for a step.
-  Instant DueAlone(const Tail& tail, const Circumstances& given) const;
+  // What the store's opinion calls for next: a knock, or a claim.
+  Step ByStore(const Tail& tail, const Circumstances& given) const;
 
   std::string name_;
 
