@@ -25,6 +25,40 @@ Three changes to the copies of slow requests were made together, and not timed a
 time, since the wait before it would feed on itself. And copies go at 1, 2, 3, 4, 6 and 9 times the patience, where they doubled: by arithmetic, one request in 10,000 would else still wait eight times its patience,
 and a busy log sends that many in a minute.
 
+## A store that fails half of all requests
+
+Copies do not help here, and an unlucky leader stood still for a lease about once in ten seconds. A follower's knock then succeeded, and it stood. The election, in the same conditions, took 16 to 25 s and 4 or 5 epochs (two runs).
+Now a node that has itself lately had a request fail every attempt waits 5 s for the store's opinion. Its peers' opinion is as quick as before, so a dead leader is too. One run had no election, no error, and at most 0.5 s without `LATEST`.
+The price is 4 s more to replace a leader that is cut off from a store which is also flaky. A store that is plainly down does not count, or every outage would leave that delay behind.
+
+| Rejected on paper | Why |
+| --- | --- |
+| Never depose a leader that answers | One that has lost the store answers too. |
+| Ask for several quick knocks | At one stall in ten it would take about 60, and a lease has time for 20. |
+| The leader knocks, and tells its followers | It needs a new message, and a leader that waits on one locked name would stay. |
+
+A directory gets no copies and counts no lapses, so a slow tail on NFS can still move the lead. The simulator meets stalls with the real `HedgeTimer`, but sends copies of every request, where the S3 client spares claims and background work.
+
+## A clean stop of one MinIO server
+
+Not fixed: it still costs about 100 s, if the leader uses that server. The cause is in MinIO's source, which is alike in its release of January 2025 and in its last commit as far as `Shutdown` goes.
+
+- `Server.Shutdown` (`internal/http/server.go`) closes the listener and returns. No request is waited for.
+- `DRWMutex.Unlock` (`internal/dsync/drwmutex.go`) releases in the background, so even a request that was answered can leave its lock.
+- The other servers drop a lock that has gone a minute without a refresh, and look once a minute (`cmd/lock-rest-server.go`). So a lock stays for 60 to 120 s.
+- Every `GET` and `HEAD` takes a read lock, even of a name that does not exist, and every `PUT` a write lock.
+
+A locked record or mark stops the leader. It cannot be replaced either, since its looks have left read locks on the gate and the next claim, which a successor must write.
+
+| Option | Outcome |
+| --- | --- |
+| Leave the server before it stops | It gives no warning, and exits in 0.2 s. |
+| Elect a successor by other names | A successor must write a name that the leader reads at every commit. With several such names, the leader must read them all, and so may lock them all. And it must read the last mark, which may be locked. |
+| `force-unlock`, from MinIO's admin API | It drops every lock on a name, and takes no owner. So it can drop a live writer's, as when two nodes call it in turn, and MinIO's reads and writes of that name are then unordered. |
+| Give each record and mark a second name, so that the leader goes on with no election | This could work, since read locks do not stop its looks. Readers must then prove the log's end by both names, so it needs a new format, a model, and one more read for each proof. Not built. |
+
+So no design that changes the leader can be quick, and the one that keeps it is unbuilt.
+
 ## A crowd
 
 1,000 TLS clients arrive at one thread together. Each gives up after 1 s, and tries again at once. The key is RSA 4096, at 4.6 ms a signature, so that so few stand for many. Each row is one run, and adds to the one before.

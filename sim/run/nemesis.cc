@@ -319,8 +319,12 @@ Task<> Nemesis::DegradeStore(Machine& victim, Duration length) {
   store.full = random_.Chance(0.2);
   store.fault_rate = random_.OneOf({0.0, 0.1, 0.5});
   store.most_latency = stage_.plan.store.most_latency * random_.OneOf({1, 1, 20});
-  Announce(fmt::format("degrade the store: full {}, fault rate {}, latency {} ms", store.full,
-                       store.fault_rate, store.most_latency / 1ms),
+  store.stalled_share = random_.OneOf({0.0, 0.0, 0.1, 0.3});
+  store.throttled_share = random_.OneOf({0.0, 0.0, 0.1, 0.5});
+  Announce(fmt::format(
+               "degrade the store: full {}, fault rate {}, latency {} ms, stalled {}, throttled {}",
+               store.full, store.fault_rate, store.most_latency / 1ms, store.stalled_share,
+               store.throttled_share),
            victim, length);
   co_await Sleep(length);
   store = stage_.plan.store;

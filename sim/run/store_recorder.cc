@@ -101,6 +101,7 @@ class StoreRecorder::Tap : public Store {
     return recorder_.Follow({node_, names.front(), recorder_.now()}, store_->Delete(names));
   }
 
+  uint64_t lapses() const override { return store_->lapses(); }
   bool may_misplace() const override { return store_->may_misplace(); }
   bool has_exact_date() const override { return store_->has_exact_date(); }
   bool may_round_dates_up() const override { return store_->may_round_dates_up(); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/envelope.h"
+#include "store/delays.h"
 #include "store/line_gauge.h"
 
 namespace varve::sim {
@@ -84,6 +85,7 @@ class SimStore::Client : public Store {
                                [&store = store_, names](Request&) { return store.Delete(names); });
   }
 
+  uint64_t lapses() const override { return store_.lapses_[process_.name()]; }
   bool may_misplace() const override { return store_.conditions_.may_misplace; }
   bool has_exact_date() const override { return store_.conditions_.dates == StoreDates::kExact; }
   bool may_round_dates_up() const override {
@@ -181,10 +183,31 @@ SimStore::Request SimStore::Admit(const Process& client, StoreOp op,
                                   Fate::kHold, Fate::kHoldSync, Fate::kHoldReply})};
 }
 
+void SimStore::MeetStallsAndThrottling(Request& request) {
+  constexpr int kAttempts = 4;
+  const Duration usual = conditions_.most_latency;
+  if (conditions_.stalled_share > 0) {
+    const auto draw = [&] {
+      return usual + (faults_.Chance(conditions_.stalled_share) ? faults_.Between(1s, 10s) : 0s);
+    };
+    request.held_up = HedgedDelay(hedge_timers_[request.client->name()], draw) - usual;
+  }
+  if (conditions_.throttled_share == 0) return;
+  for (int failed = 0; faults_.Chance(conditions_.throttled_share);) {
+    if (++failed == kAttempts) {
+      request.fate = Fate::kFail;
+      ++lapses_[request.client->name()];
+      return;
+    }
+    request.held_up += usual + 10ms * (1 << failed);
+  }
+}
+
 template <typename T, typename Effect>
 Future<Result<T>> SimStore::Submit(Request request, Effect effect) {
   const Executor::Enter enter(process_.executor());
   const Promise<Result<T>> reply;
+  MeetStallsAndThrottling(request);
   if (const auto slow = delays_.find(request.client->name()); slow != delays_.end()) {
     request.delay = slow->second / 2;
   }
@@ -199,6 +222,7 @@ template <typename T, typename Effect>
 Task<> SimStore::Serve(Request request, Effect effect, Promise<Result<T>> reply) {
   const Fate fate = request.fate;
   co_await Travel();
+  if (request.held_up > 0s) co_await Sleep(request.held_up);
   if (request.delay > 0s) co_await Sleep(request.delay);
   if (request.link != nullptr) co_await Cross(*request.link, request.body_bytes);
   while (stalled_) co_await resumed_.Wait();

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/async.h"
+#include "flow/hedge_timer.h"
 #include "sim/world/process.h"
 #include "store/store.h"
 
@@ -53,6 +54,10 @@ struct StoreConditions {
   // that they get.
   double fault_rate = 0;
   Duration longest_hold = 5s;
+  // The share of requests that take 1 to 10 s more, and the share that are throttled. Both are met
+  // as the S3 client meets them: with copies, and with more attempts.
+  double stalled_share = 0;
+  double throttled_share = 0;
   // The chance that GetResident finds its range in memory, as in a directory's page cache.
   double resident_share = 0;
   // As on MinIO, each create is answered one request later, which stands for OwnedStore's reading
@@ -177,6 +182,7 @@ class SimStore {
     Fate fate = Fate::kNormal;
     std::optional<Future<Done>> trap_released;
     Duration delay{};
+    Duration held_up{};  // By stalls and throttling, before it takes effect.
     bool reads_id = false;
     std::optional<Promise<Done>> stored;  // Set before that reading.
     size_t body_bytes = 0;
@@ -185,6 +191,7 @@ class SimStore {
 
   Request Admit(const Process& client, StoreOp op, const std::vector<std::string>& names,
                 bool is_look = false);
+  void MeetStallsAndThrottling(Request& request);
   template <typename T, typename Effect>
   Future<Result<T>> Submit(Request request, Effect effect);
   template <typename T, typename Effect>
@@ -221,6 +228,8 @@ class SimStore {
   std::set<std::string, std::less<>> hidden_;
   std::map<std::string, Duration> delays_;
   std::map<std::string, Link> links_;
+  std::map<std::string, HedgeTimer> hedge_timers_;
+  std::map<std::string, uint64_t> lapses_;
   uint64_t capacity_ = UINT64_MAX;
   bool stalled_ = false;
   Signal resumed_;

@@ -4,23 +4,26 @@
 
 namespace varve {
 
-Duration Delays::Next(bool hedged) {
-  if (tail_ <= median_) return median_;
-  const std::lock_guard lock(mutex_);
-  const Duration first = Draw();
-  if (!hedged) return first;
+Duration HedgedDelay(HedgeTimer& timer, const std::function<Duration()>& draw) {
+  const Duration first = draw();
   Duration delay = first;
   Duration last_copy{};
   int hedges = 0;
-  const Duration patience = timer_.patience();
+  const Duration patience = timer.patience();
   for (int64_t waits = 1; waits * patience < delay; waits = HedgeTimer::NextDue(waits)) {
-    if (!timer_.Spend(waits)) continue;
+    if (!timer.Spend(waits)) continue;
     ++hedges;
-    last_copy = Draw();
+    last_copy = draw();
     delay = std::min(first, waits * patience + last_copy);
   }
-  delay < first ? timer_.Record(last_copy, hedges) : timer_.Record(first);
+  delay < first ? timer.Record(last_copy, hedges) : timer.Record(first);
   return delay;
+}
+
+Duration Delays::Next(bool hedged) {
+  if (tail_ <= median_) return median_;
+  const std::lock_guard lock(mutex_);
+  return hedged ? HedgedDelay(timer_, [this] { return Draw(); }) : Draw();
 }
 
 Duration Delays::Draw() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <random>
 
@@ -7,14 +8,17 @@
 
 namespace varve {
 
+// How long a request takes if copies leave as the S3 client would send them, each draws its own
+// delay, and the first to arrive counts.
+Duration HedgedDelay(HedgeTimer& timer, const std::function<Duration()>& draw);
+
 // The delays that stand for a distant store, as in StoreOptions. Any thread may call.
 class Delays {
  public:
   Delays(Duration median, Duration tail, HedgeTuning hedge)
       : median_(median), tail_(tail), timer_(hedge) {}
 
-  // The S3 client would hedge a slow request, but these delays lie outside it. So if `hedged`,
-  // copies leave as they would there, each draws its own delay, and the first to arrive counts.
+  // The S3 client would hedge a slow request, but these delays lie outside it.
   Duration Next(bool hedged);
 
  private:

@@ -202,6 +202,18 @@ TEST_F(BallotTest, FailsIfTheLeaderAnswers) {
   EXPECT_EQ(ClaimTime(250ms), 1s);
 }
 
+TEST_F(BallotTest, LeavesALeaderThatAnswersMoreTimeWithAFlakyStore) {
+  given_.store_is_flaky = true;
+  Ask(250ms, {{"a", agrees_}, {"b", agrees_}, {"leader", Stance{.holds = 1}}});
+  EXPECT_EQ(ClaimTime(250ms), 5s);
+}
+
+TEST_F(BallotTest, ReplacesASilentLeaderAsSoonWithAFlakyStore) {
+  given_.store_is_flaky = true;
+  Ask(250ms, {{"a", agrees_}, {"b", agrees_}});
+  EXPECT_EQ(ClaimTime(250ms), 300ms);
+}
+
 TEST_F(BallotTest, IsVoidAfterASignOfLife) {
   Ask(250ms, {{"a", agrees_}, {"b", agrees_}});
   tail_.confirmed_at = kBegin + 260ms;

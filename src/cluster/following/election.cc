@@ -23,6 +23,8 @@ constexpr int kSilenceMemory = 50;
 // silence that begins this soon afterwards is allowed a whole lease.
 constexpr Duration kTimeForResends = 1s;
 constexpr Duration kLongestWaitAfterOverwrite = 1s;
+// Bad luck alone does not keep a holder from writing for this long.
+constexpr Duration kPatienceWithFlakyStore = 5s;
 
 // For how long after a sign of life a node says that it hears the leader.
 Duration HeardFor(Duration patience) { return patience / 2; }
@@ -250,7 +252,9 @@ Instant Election::ClaimTime(const Tail& tail, const Circumstances& given) const 
     return claim_again_at_ + requests * given.request + given.stagger;
   }
   const Duration deference = given.comes_last ? given.lease_setting / 8 + 12 * given.request : 0s;
-  const Duration patience = Patience(tail, given, given.lease_setting);
+  const bool waits_out_luck = given.store_is_flaky && given.ask_stagger;
+  const Duration patience = Patience(
+      tail, given, std::max(given.lease_setting, waits_out_luck ? kPatienceWithFlakyStore : 0s));
   Instant due = tail.moved_at + std::max(patience, PatienceInADuel(tail, given));
   Instant lease_over_at = tail.lease.over_at();
   if (tail.campaigns() > 0) {

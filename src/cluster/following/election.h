@@ -18,7 +18,8 @@ namespace varve {
 //
 // - Its peers', after a quarter of a lease with no sign of life, or as soon as its link is lost.
 // - The store's, after a whole lease. The store may have stalled for all, so the node first knocks,
-//   and claims only if the log still stands still after the store has answered.
+//   and claims only if the log still stands still after the store has answered. If the store is
+//   flaky, a lucky knock shows little, so a node that has peers to ask waits for much longer.
 class Election {
  public:
   struct Circumstances {
@@ -34,6 +35,8 @@ class Election {
     std::optional<Duration> ask_stagger;
     // It has lately been kept from running, so a silence of the leader says little.
     bool held_up = false;
+    // The store has lately failed some of its requests, and served the others.
+    bool store_is_flaky = false;
     // It handed over, or may not lead, so any other node should come first.
     bool comes_last = false;
     // This process led the newest epoch itself, and has given up.
