@@ -39,6 +39,7 @@ Late batches whose confirmation is logged keep their lines. To refuse those too 
 - A logged confirmation was first taken at its word. The simulator's new check, that no date or age shows a write which a later `LATEST` read lacked, failed in 1 seed of 3,500.
   The leader was frozen with its clock between the landing and the reply, logged the batch as prompt, and died. A leap or a dispute of its wall clock since the batch now voids its word.
 - A batch that changes no row seemed to need no doubt. But a date that shows it also shows the batches before it (1 seed in 1,500 with deputies).
+- The new check counted a commit that wrote nothing, and so failed a right answer in 1 of 4,500 seeds. It now counts those that wrote a row.
 - The check that an age counts from after its connection's past took an answer's timestamp for the clock's, and failed 14 of 1,500 seeds. It now knows where a doubt ends, as it does for a late write.
 
 ## One folder

@@ -11,6 +11,7 @@ Truth::Truth(const History& history) {
     const WorldTime sent = write.copies.front()->sent;
     oracle_.Apply(*write.committed, write.commit);
     commits_[*write.committed] = sent;
+    if (!write.marker.empty()) changes_.insert(*write.committed);
     unsent_[sent] = least = std::min(least, *write.committed);
   }
   for (const Operation& operation : history.operations) {
@@ -68,7 +69,9 @@ std::optional<WorldTime> Truth::FirstSightAfter(Timestamp ts) const {
 
 bool Truth::LatestLacked(Timestamp ts, WorldTime when) const {
   const auto later = latest_.upper_bound(when);
-  return later != latest_.end() && States(later->second, ts).size() > 1;
+  if (later == latest_.end()) return false;
+  const auto lacked = changes_.upper_bound(later->second);
+  return lacked != changes_.end() && *lacked <= ts;
 }
 
 }  // namespace varve::sim

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "sim/cluster/oracle.h"
 #include "sim/run/history.h"
@@ -27,13 +28,14 @@ class Truth {
   std::optional<WorldTime> LastMomentAtOrBefore(Timestamp ts) const;
   // When a client was first given a timestamp that covers a commit after `ts`.
   std::optional<WorldTime> FirstSightAfter(Timestamp ts) const;
-  // Whether a LATEST read that was sent after `when` lacked a commit up to `ts`.
+  // Whether a LATEST read that was sent after `when` lacked a change of rows up to `ts`.
   bool LatestLacked(Timestamp ts, WorldTime when) const;
 
  private:
   Oracle oracle_;
   // When each was first sent.
   std::map<Timestamp, WorldTime> commits_;
+  std::set<Timestamp> changes_;  // Those that wrote a row.
   // The greatest timestamp answered up to each moment.
   std::map<WorldTime, Timestamp> answered_;
   // The least timestamp of a commit first sent from each moment on.

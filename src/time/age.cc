@@ -18,6 +18,27 @@ Error Blurred() {
           "Give another age, or a timestamp"};
 }
 
+// Takes from `ts` the commits that had not surely taken effect when the clock said it. `at_age`
+// reads the age again, at or below a timestamp.
+Result<Timestamp> InEffectAt(Timestamp ts, const View& view, const auto& at_age) {
+  const Calendar& calendar = view.state->calendar;
+  // Releases up to 0.3.0 did not log which writes were late.
+  if (calendar.lines.empty()) return NotYet();
+  if (ts < calendar.lines.front().from) return Blurred();
+  if (const std::optional<Timestamp> blurred = calendar.BlurredFrom(ts)) {
+    // Those commits may have been acknowledged, so they can be left out only for kMaxLag.
+    const Result<Timestamp> earlier = at_age(*blurred - 1us);
+    if (earlier.Is(ErrorCode::kInvalid)) return Blurred();
+    ASSIGN_OR_RETURN(ts, earlier);
+    REACHED("read.leaves_out_write_in_doubt");
+  }
+  std::optional<Timestamp> in_effect = calendar.InEffectAt(ts, view.dated_ts);
+  if (in_effect == ts) in_effect = view.late.InEffectAt(ts, view.dated_ts);
+  if (!in_effect) return NotYet();
+  if (*in_effect < ts) REACHED("read.leaves_out_late_write");
+  return *in_effect;
+}
+
 }  // namespace
 
 // A leader gives no date while its log lacks a freeze that it knows of, and then none will do.
@@ -51,21 +72,7 @@ Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant no
   const bool dated_nothing = !state.reigns.empty() && view.dated_ts <= state.reigns.back().after_ts;
   if (dated_nothing && (!ts.ok() || *ts < plain - kClockTolerance)) return NotYet();
   if (ts.ok() && *ts <= view.applied_ts() && CheckRetained(*ts, state).ok()) {
-    // Releases up to 0.3.0 did not log which writes were late.
-    if (state.calendar.lines.empty()) return NotYet();
-    if (*ts < state.calendar.lines.front().from) return Blurred();
-    if (const std::optional<Timestamp> blurred = state.calendar.BlurredFrom(*ts)) {
-      // Those commits may have been acknowledged, so they can be left out only for kMaxLag.
-      ts = at_age(*blurred - 1us);
-      if (ts.Is(ErrorCode::kInvalid)) return Blurred();
-      RETURN_IF_ERROR(ts);
-      REACHED("read.leaves_out_write_in_doubt");
-    }
-    std::optional<Timestamp> in_effect = state.calendar.InEffectAt(*ts, view.dated_ts);
-    if (in_effect == *ts) in_effect = view.late.InEffectAt(*ts, view.dated_ts);
-    if (!in_effect) return NotYet();
-    if (*in_effect < *ts) REACHED("read.leaves_out_late_write");
-    return *in_effect;
+    return InEffectAt(*ts, view, at_age);
   }
   if (!ts.Is(ErrorCode::kInvalid)) return ts;
   if (view.dated_ts < state.timeline.stepped.ts && !state.timeline.spans.back().HasDates() &&
