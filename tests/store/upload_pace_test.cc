@@ -1,6 +1,9 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <cmath>
+#include <random>
+
 #include "store/s3/upload_rate.h"
 #include "store/upload_turns.h"
 #include "tests/store/s3_servers.h"
@@ -14,7 +17,9 @@ constexpr StoreTuning kTuning;
 // Uploads that send all they may, and a log that creates a record every 5 ms, behind one queue.
 class SharedLink {
  public:
-  explicit SharedLink(Duration store_time) : store_time_(store_time) {
+  // With a `tail`, the store's p99 is that many times its median, and records are further apart.
+  explicit SharedLink(Duration store_time, double tail = 1)
+      : store_time_(store_time), spread_(std::log(tail) / 2.326) {
     Run(1s, /*uploading=*/false);
   }
 
@@ -28,7 +33,9 @@ class SharedLink {
       uploaded_ += bytes / (length / 1.0s);
       free_at_ = std::max(free_at_, now_) + std::chrono::round<Duration>(1.0s * bytes / kLink);
       longest_queue_ = std::max(longest_queue_, Elapsed(now_, free_at_));
-      answers_.emplace(free_at_ + store_time_, rate.OnLogCreate(now_, kKiB));
+      if (spread_ == 0 || (now_ - Instant{}) % 25ms == 0s) {
+        answers_.emplace(free_at_ + StoreTime(), rate.OnLogCreate(now_, kKiB));
+      }
       while (!answers_.empty() && answers_.begin()->first <= now_) {
         rate.OnLogAnswer(now_, answers_.extract(answers_.begin()).mapped(), /*created=*/true);
       }
@@ -42,7 +49,14 @@ class SharedLink {
   UploadRate rate{kTuning};
 
  private:
+  Duration StoreTime() {
+    const double deviations = std::normal_distribution()(random_);
+    return std::chrono::round<Duration>(store_time_ * std::exp(spread_ * deviations));
+  }
+
   Duration store_time_;
+  double spread_;
+  std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp,bugprone-random-generator-seed)
   Instant now_;
   Instant free_at_;
   std::multimap<Instant, UploadRate::PendingCreate> answers_;
@@ -76,6 +90,23 @@ TEST(UploadRate, BusyNetworkHoldsBackOnlyWorkThatCanWait) {
   link.rate.SetNeed(UploadRate::kUnlimited);
   link.Run(20s);
   EXPECT_GT(link.uploaded(), kLink / 2);
+}
+
+TEST(UploadRate, TakesTheStoresTailForNoQueue) {
+  for (const Duration median : {10ms, 30ms, 60ms}) {
+    SCOPED_TRACE(median.count());
+    SharedLink link(median, /*tail=*/4);
+    link.rate.SetNeed(kLink / 2);
+    link.Run(60s);
+    EXPECT_GT(link.uploaded(), 0.9 * kLink / 2);
+  }
+}
+
+TEST(UploadRate, SeesAQueueThroughTheStoresTail) {
+  SharedLink link(30ms, /*tail=*/4);
+  link.Run(60s);
+  EXPECT_GT(link.uploaded(), 0.6 * kLink);
+  EXPECT_LT(link.longest_queue(), 400ms);
 }
 
 TEST(UploadRate, OneStuckCreateSlowsNothing) {

@@ -1,6 +1,7 @@
 #include "store/s3/upload_rate.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "base/counter.h"
@@ -10,6 +11,14 @@ namespace {
 
 Counter backoffs("store_upload_backoffs",
                  "Times that background uploads slowed, because the log's creates were late.");
+
+// The scatter is the median of so many differences between successive creates.
+constexpr size_t kStepsInScatter = 32;
+// If the store's p99 is four times its median, this many scatters cover about that p99.
+constexpr int kScattersInTail = 6;
+// A real queue grows by two or three times the allowance before it is cut, and must spare the
+// lease.
+constexpr Duration kLongestTail = 100ms;
 
 }  // namespace
 
@@ -28,6 +37,7 @@ void UploadRate::OnLogAnswer(Instant now, PendingCreate create, bool created) {
   const std::lock_guard lock(mutex_);
   if (created) {
     gauge_.Record(now, Elapsed(create->began, now));
+    LearnTail(now, Elapsed(create->began, now));
     const Duration lateness = Lateness(now, *create);
     period_.least_lateness = std::min(period_.least_lateness.value_or(lateness), lateness);
     period_.logged_bytes += create->bytes;
@@ -46,11 +56,23 @@ double UploadRate::Allowed(Instant now) {
   return std::min(need_, ceiling_);
 }
 
+void UploadRate::LearnTail(Instant now, Duration took) {
+  times_.push_back(took);
+  if (times_.size() <= kStepsInScatter) return;
+  std::vector<Duration> steps = std::exchange(times_, {took});
+  std::adjacent_difference(steps.begin(), steps.end(), steps.begin(),
+                           [](Duration a, Duration b) { return std::chrono::abs(a - b); });
+  std::sort(steps.begin() + 1, steps.end());
+  scatter_.Record(now, steps[steps.size() / 2]);
+}
+
 Duration UploadRate::Lateness(Instant now, const LogCreate& create) const {
   const auto sending = std::chrono::round<Duration>(1.0s * static_cast<double>(create.bytes) /
                                                     tuning_.create_bytes_per_second);
+  const Duration tail =
+      scatter_.empty() ? 0s : std::min(kScattersInTail * scatter_.least(), kLongestTail);
   const Duration took = Elapsed(create.began, now) - sending;
-  const Duration queued = gauge_.Queued(took, tuning_.create_tolerance);
+  const Duration queued = gauge_.Queued(took - tail, tuning_.create_tolerance);
   if (need_ != kUnlimited) return queued;
   return std::clamp<Duration>(took - tuning_.urgent_create_time, 0s, queued);
 }

@@ -4,6 +4,7 @@
 #include <list>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "flow/store_tuning.h"
 
@@ -42,6 +43,7 @@ class UploadRate {
     std::optional<Duration> least_lateness;
   };
 
+  void LearnTail(Instant now, Duration took);
   // How long the create has spent in a queue.
   Duration Lateness(Instant now, const LogCreate& create) const;
   void Review(Instant now);
@@ -55,6 +57,9 @@ class UploadRate {
   Instant next_decrease_ = kLongAgo;
   Period period_;
   QueueGauge gauge_{tuning_.memory};
+  // How much the times of successive creates differ. A queue adds little to that, and a tail much.
+  QueueGauge scatter_{tuning_.memory};
+  std::vector<Duration> times_;   // Of the creates since that was last measured.
   std::list<LogCreate> creates_;  // Unanswered, oldest first.
 };
 
