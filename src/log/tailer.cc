@@ -38,6 +38,14 @@ int64_t NextReadAhead(int64_t records, size_t bytes, Duration took) {
                              std::min(2 * records, kMaxReadAhead));
 }
 
+// If no push follows this one, the store has about as many more records as its writer had
+// unconfirmed. One poll should find them, and the slot after them missing.
+int64_t ReadAheadAfter(const Record& pushed) {
+  const int64_t unconfirmed = pushed.position.slot.value - pushed.confirmed.value;
+  const auto fitting = static_cast<int64_t>(kLeastPollBytes / pushed.bytes());
+  return std::clamp<int64_t>(std::min(2 * unconfirmed - 1, fitting), 1, kMaxReadAhead - 1);
+}
+
 }  // namespace
 
 Tailer::Tailer(Store& store, ClusterId cluster, Roots& roots, size_t buffer_bytes,
@@ -86,6 +94,7 @@ void Tailer::Offer(Record record, size_t spare_bytes) {
   if (start != unconfirmed_.end()) GoBackTo(start->record.from());
   confirmed_ = std::max(confirmed_, slot);
   if (record.position == next_ && !failure_) {
+    read_ahead_ = ReadAheadAfter(record);
     Append(std::move(record));
   } else if (slot > next_.slot && !ahead_.contains(slot)) {
     REACHED("tailer.push_ahead_of_gap");
@@ -127,12 +136,15 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
 
   LogPosition position = first;
   size_t bytes = 0;
+  int misses = 0;
   for (const auto& read : reads) {
     TaskScope watch;
     if (last_latches()) watch.Spawn(GiveUpIfLocked(read, position));
     Result<Record> record = co_await read.future();
     watch.Cancel();
     if (record.ok()) bytes += record->bytes();
+    // The log has moved while the first miss was looked into, so a second is stale.
+    if (record.Is(ErrorCode::kNotFound) && position == next_ && ++misses > 1) break;
     Result<Found> found = co_await Accept(position, std::move(record), asked_at, reached_then);
     // A log that has been seen to grow will have as many more by the next poll.
     if (const int64_t records = position.slot.value - first.slot.value;

@@ -24,7 +24,7 @@ constexpr Duration kLongestPollInterval = 50ms;
 // A push is late after this many of the usual gaps.
 constexpr int kLateGaps = 8;
 constexpr Duration kRootCheckInterval = 1s;
-constexpr uint64_t kPickupsBetweenRootSearches = 4;
+constexpr Duration kLongestRootCheckInterval = 8s;
 constexpr Duration kReportInterval = 5s;
 
 }  // namespace
@@ -220,10 +220,14 @@ void Follower::Report(const Error& error) {
 // missed, and that would hold up its election.
 Task<> Follower::KeepUpWithRoots() {
   const View& view = node_.replica.view();
-  for (uint64_t pickups = view.pickups;; co_await Sleep(kRootCheckInterval)) {
-    if (view.pickups < pickups + kPickupsBetweenRootSearches) continue;
-    pickups = view.pickups;
-    std::ignore = co_await Within(Now() + kStoreTimeout, node_.roots.Advance());
+  for (Duration pause = kRootCheckInterval;; co_await Sleep(pause)) {
+    const auto is_current = [&] {
+      const Root& known = node_.roots.known();
+      return known.settled && known.checkpoint.id >= view.checkpoint->id();
+    };
+    if (!is_current()) std::ignore = co_await Within(Now() + kStoreTimeout, node_.roots.Advance());
+    // A checkpoint's root comes some time after its pickup.
+    pause = is_current() ? kRootCheckInterval : std::min(2 * pause, kLongestRootCheckInterval);
   }
 }
 
