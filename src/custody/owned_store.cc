@@ -13,6 +13,7 @@
 #include "custody/record_chain.h"
 #include "custody/rollback.h"
 #include "store/absence.h"
+#include "store/object_id.h"
 
 namespace varve {
 namespace {
@@ -49,8 +50,11 @@ class OwnedStore::Claim {
     noted_.suspect = position;
   }
 
-  Task<Status> Check(Lane lane) {
-    if (owner_ == Owner::kThis) CO_RETURN_IF_ERROR(co_await Examine(lane));
+  // What a check looks for.
+  enum class Proof : uint8_t { kId, kIdAndLog };
+
+  Task<Status> Check(Lane lane, Proof proof = Proof::kIdAndLog) {
+    if (owner_ == Owner::kThis) CO_RETURN_IF_ERROR(co_await Examine(lane, proof));
     if (owner_ == Owner::kThis) co_return kOk;
     if (owner_ == Owner::kThisInThePast) {
       co_return Error{ErrorCode::kCorrupt,
@@ -84,6 +88,9 @@ class OwnedStore::Claim {
     const bool root = name.starts_with(kRootPrefix);
     const bool wait = root || self->lost() || began >= self->read_at_.load() + kStaleAfter;
     if (wait) CO_RETURN_IF_ERROR(co_await self->Check(quick_lane));
+    // A blob counts only once a later record points to it, and that record's create checks the log.
+    const bool blob = name.starts_with(ObjectPrefix(ObjectKind::kBlob));
+    const Proof proof = blob ? Proof::kId : Proof::kIdAndLog;
     const bool check_after = root || self->store_.may_misplace();
     const Instant sent_at = Now();
     const Instant check_due = sent_at + self->check_time_.load();
@@ -91,27 +98,32 @@ class OwnedStore::Claim {
     const std::vector<LogPosition> earlier =
         record ? self->chain_.OnSend(*record) : std::vector<LogPosition>();
     const size_t size = bytes.size();
-    const Future<Status> creation = once ? self->store_.CreateOnce(name, std::move(bytes))
-                                         : self->store_.Create(name, std::move(bytes), lane);
+    TaskScope scope;
+    std::vector<Future<Status>> looks;
+    // What follows the store's answer does not wait for a reading of the id beside it.
+    const auto send = [&]() -> Task<Status> {
+      const Status answer = co_await (once ? self->store_.CreateOnce(name, std::move(bytes))
+                                           : self->store_.Create(name, std::move(bytes), lane));
+      if (answer.ok()) stored.Set({});
+      if (record && (answer.ok() || answer.Is(ErrorCode::kExists))) {
+        self->chain_.OnStored(*record);
+        looks = self->LookForEach(scope, earlier);
+      }
+      co_return answer;
+    };
+    const Future<Status> creation = Start(scope, send());
     Status owned = kOk;
-    if (!wait && !check_after) owned = co_await self->Check(quick_lane);
+    if (!wait && !check_after) owned = co_await self->Check(quick_lane, proof);
     // A reading that is late may have been made on time, and then held up with its answer.
     const Instant checked_at = std::min(Now(), check_due);
     const Status created = co_await creation;
     const Instant answered_at = Now();
-    if (created.ok()) stored.Set({});
-    TaskScope scope;
-    std::vector<Future<Status>> looks;
-    if (record && (created.ok() || created.Is(ErrorCode::kExists))) {
-      self->chain_.OnStored(*record);
-      looks = self->LookForEach(scope, earlier);
-    }
     // A record is followed by the write of its mark.
     if (created.ok() && root && self->store_.may_misplace()) {
       looks.push_back(Start(scope, self->CheckDiskTakesWrites()));
     }
     if (owned.ok() && (check_after || answered_at >= checked_at + kSuspectDelay)) {
-      owned = co_await self->Check(quick_lane);
+      owned = co_await self->Check(quick_lane, proof);
     }
     if (owned.ok()) self->failed_creates_.Note(name, size, sent_at, answered_at, created);
     if (owned.ok()) owned = co_await AllOf(std::move(looks));
@@ -181,15 +193,16 @@ class OwnedStore::Claim {
     co_return co_await Check(Lane::kLog);
   }
 
-  Task<Status> Examine(Lane lane) {
+  Task<Status> Examine(Lane lane, Proof proof) {
     const Instant asked_at = Now();
     TaskScope scope;
-    const Future<Result<bool>> behind = Start(scope, IsBehind());
+    const Future<Result<bool>> behind =
+        proof == Proof::kId ? Future<Result<bool>>::Ready(false) : Start(scope, IsBehind());
     CO_RETURN_IF_ERROR(co_await ReadId(lane));
     if (lost()) co_return kOk;
     CO_ASSIGN_OR_RETURN(const bool rolled_back, co_await behind);
     if (rolled_back) owner_ = Owner::kThisInThePast;
-    read_at_ = asked_at;
+    if (proof == Proof::kIdAndLog) read_at_ = asked_at;
     check_time_ = Elapsed(asked_at, Now());
     co_return kOk;
   }

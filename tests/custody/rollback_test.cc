@@ -140,6 +140,15 @@ TEST_F(Rollback, IsNotHiddenByARecordThatWasConfirmedAfterIt) {
   EXPECT_TRUE(box_.Run(store_.Check()).Is(ErrorCode::kCorrupt));
 }
 
+TEST_F(Rollback, IsLeftByABlobToTheRecordThatPointsToIt) {
+  Confirm(1);
+  ASSERT_TRUE(box_.Run(store_.Check()).ok());
+  box_.RunFor(200ms);
+  objects_.Remove(Name(1));
+  EXPECT_TRUE(box_.Run(store_.Create("blobs/a", {}, Lane::kClient)).ok());
+  EXPECT_TRUE(box_.Run(store_.Create(Name(2), {}, Lane::kLog)).Is(ErrorCode::kCorrupt));
+}
+
 TEST_F(Rollback, OfOneRecordFailsTheVeryNextCreate) {
   for (const int64_t slot : {1, 2})
     ASSERT_TRUE(box_.Run(store_.Create(Name(slot), {}, Lane::kLog)).ok());
