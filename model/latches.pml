@@ -1,11 +1,15 @@
 /* One epoch's end in a store that may miss any object, at any time (O6, L12, L13).
  *
- * Claims and doors are left out, since they prove nothing there: any number of candidates stand at
- * once. A reader that misses a latch only waits, which is the same as being slow. A write that was
- * sent several times may land again at any later moment.
+ * Claims and doors prove nothing there, so any number of candidates stand at once. A reader that
+ * misses a latch only waits, which is the same as being slow. A write that was sent several times
+ * may land again at any later moment.
+ *
+ * With BY_CLAIM, a node that knows the store to miss nothing stands too. It only claims, so the
+ * leader looks for a claim as well, but need not wait for its mark to do that (L3).
  */
 
 mtype = {
+  L3_RECORD_BEFORE_CLAIM,
   L12_GATE, L12_MARK, L12_MARK_BEFORE_LOOK, L12_GATE_BEFORE_MARK, L12_RESENT_MARK_IS_SPENT,
   L13_ONE_ENTRY, L13_TURNSTILE, L13_OWN_NAME, L13_EARLIER_TURNSTILES, L13_PLEDGE_BY_LATCH,
   L13_NEXT_TURNSTILE,
@@ -24,7 +28,7 @@ mtype = {
 #endif
 
 /* The store. Slots and candidates count from 1. */
-bool gate
+bool gate, claim
 byte records                /* They land in order. */
 byte mark[SLOTS + 2]
 byte mark_of[SLOTS + 2]     /* As the record before each slot names it. */
@@ -36,15 +40,28 @@ byte pledged[ROUNDS]
 byte acknowledged
 byte end_of[CANDIDATES + 1]
 byte chosen
+byte end_by_claim
 
 proctype late_mark(byte which, value) { mark[which] = value }
 proctype late_entry(byte round, name) { entrant[round] = name }
 
+proctype claimant() {
+  byte end
+  claim = true
+  end = records + 1
+  atomic { end_by_claim = end; assert(acknowledged < end) }
+}
+
 active proctype leader() {
   byte slots = SLOTS, slot, spare = 1, made = 2
-  bool closed
+  bool closed, claimed
+#ifdef BY_CLAIM
+  run claimant()
+#endif
   for (slot : 1 .. slots) {
+    when(LACKS(L3_RECORD_BEFORE_CLAIM), claimed = claim)
     d_step { mark_of[slot + 1] = spare; records = slot }
+    when(!LACKS(L3_RECORD_BEFORE_CLAIM), claimed = claim)
     when(LACKS(L12_MARK_BEFORE_LOOK), closed = gate)
     atomic {
       mark[mark_of[slot]] = slot
@@ -57,9 +74,10 @@ active proctype leader() {
     }
     atomic {
       when(!LACKS(L12_MARK_BEFORE_LOOK) && !LACKS(L12_GATE), closed = gate)
-      when(closed, break)
+      when(closed || claimed, break)
       acknowledged = slot
       assert(!chosen || slot < end_of[chosen])
+      assert(!end_by_claim || slot < end_by_claim)
     }
   }
 }

@@ -71,6 +71,8 @@ void ShakeLeader(Random& random, Tuning& tuning) {
   Shake(random, tuning.sequencer.nodes_per_spacing, 1, 8);
   Shake(random, tuning.sequencer.most_spacings, 1, 16);
   Shake(random, tuning.sequencer.longest_pause, 1ms, 1s);
+  Shake(random, tuning.sequencer.overlapping_creates, 1, 16);
+  Shake(random, tuning.sequencer.overlap_from, 100us, 50ms);
   Shake(random, tuning.budget.least_bytes_per_second, 1 * kMiB, 1 * kGiB);
   Shake(random, tuning.budget.backlog_bytes, 1, 1 * kMiB);
   tuning.budget.inflow_multiple = random.OneOf({0.1, 1.25, 10.0});

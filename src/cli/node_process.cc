@@ -20,6 +20,8 @@ namespace {
 
 // With this many, compressing a record costs the leader less than sending it whole over loopback.
 constexpr int64_t kManyLocalNodes = 8;
+// Beyond this, writes would wait longer for their record than they gain by fewer.
+constexpr Duration kRecordSpacingOnS3 = 25ms;
 
 // Checkpoints and compactions take the CPU time that clients leave.
 constexpr int kFlushNiceness = 5;
@@ -211,7 +213,8 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   watches_.Spawn(WatchIdentity(*owned_store_, failure_));
   const Tuning tuning{
       .fan_out = options_.fan_out,
-      .compress_from_nodes = ports.peer->endpoint().IsLoopback() ? kManyLocalNodes : 1};
+      .compress_from_nodes = ports.peer->endpoint().IsLoopback() ? kManyLocalNodes : 1,
+      .sequencer = {.overlap_from = NamesS3(options_.store.url) ? kRecordSpacingOnS3 : 0s}};
   OpenTransport(identity, std::move(ports.peer));
   CacheOptions cache = options_.cache;
   cache.peers = {transport_.get(), &sharing_, ports.self.peer_address};

@@ -22,6 +22,13 @@ struct SequencerTuning {
   int64_t nodes_per_spacing = 8;
   // The most that it is multiplied by.
   int64_t most_spacings = 8;
+  // Records that are not full are spread out, so that about this many creates overlap.
+  int64_t overlapping_creates = 4;
+  // But creates that are quicker than this do not overlap, and slower ones start no closer
+  // together. A node's process sets it for an S3 store. Each record costs that five or six
+  // requests, and closer records would each wait for more slow ones before them. See
+  // journal/cheapest-commit.md.
+  Duration overlap_from{};
   // The longest that commits pause while ingest is nearly full. It is well within their deadline.
   Duration longest_pause = 250ms;
 };
@@ -43,7 +50,8 @@ struct BudgetTuning {
 struct Tuning {
   // A batch larger than this is split over several records.
   size_t record_bytes = 1 * kMiB;
-  size_t records_in_flight = 4;
+  // So many creates may be under way, and as many more records waiting for their looks.
+  size_t records_in_flight = 16;
   // The least time between two records, unless the first was full. Large clusters multiply it.
   Duration record_spacing = 500us;
 

@@ -54,9 +54,10 @@ Status OpenUnless(const Result<bool>& exists) {
 }  // namespace
 
 // A store can lose a claim, and some can miss one, so no look rests on that alone.
-Task<Status> LookAtGate(Store& store, ClusterId cluster, GateId gate) {
+Task<Status> LookAtGate(Store& store, ClusterId cluster, GateId gate, Future<Done> marked) {
   const int64_t next = gate.epoch.number + 1;
   const Future<Result<bool>> claim = store.Exists(ClaimName(cluster, next), Lane::kLog);
+  if (!PLANTED_BUG("gate_read_beside_mark")) co_await marked;
   Result<bool> closed = false;
   if (gate.latch && !PLANTED_BUG("gate_open_while_claim_is_missing")) {
     const Result<uint64_t> raised = co_await ReadLatch(store, cluster, LatchName(*gate.latch));

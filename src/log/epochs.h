@@ -22,7 +22,11 @@ inline GateId GateOf(Epoch epoch, const std::optional<Latches>& latches) {
 // If this succeeds, no later leader had
 // confirmed anything when it was called, and each will take on all that was durable by then (L3).
 // Fails with kExists if the gate is closed.
-Task<Status> LookAtGate(Store& store, ClusterId cluster, GateId gate);
+//
+// Only the gate's latch must be read after a record's mark has been raised (L12). So a writer may
+// call as soon as the record is durable, and set `marked` later.
+Task<Status> LookAtGate(Store& store, ClusterId cluster, GateId gate,
+                        Future<Done> marked = Future<Done>::Ready({}));
 
 // Whether the record in `slot` may have been confirmed. `before` are the latches that the record
 // before it names. If this gives false after the gate has closed, it never will be (L12).

@@ -1,6 +1,7 @@
 #include "log/log_writer.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/async.h"
 #include "base/counter.h"
@@ -40,13 +41,15 @@ LogWriter::LogWriter(Store& store, ClusterId cluster, LogPosition first, Options
 }
 
 // Nothing behind an overdue record can be confirmed before it is. But each record that landed would
-// start the candidates' wait again, for a leader that may never hear from the store.
+// start the candidates' wait again, for a leader that may never hear from the store. One that does
+// hear of its other records has only met the store's tail, and goes on for longer.
 bool LogWriter::HasRoom(Duration lease_setting) const {
   if (!waiting_.empty() || !MaySend()) return false;
   const auto oldest = std::ranges::find(unconfirmed_, false, &Attempt::passed_gate);
   if (oldest == unconfirmed_.end()) return true;
   const Duration patience = std::max(lease_setting / 16, (oldest->stored ? 3 : 2) * pace_.most());
-  return Now() < oldest->confirmation.began + patience;
+  const Instant began = oldest->confirmation.began;
+  return Now() < std::clamp(heard_at_, began, began + 3 * patience) + patience;
 }
 
 std::optional<Instant> LogWriter::oldest_attempt() const {
@@ -152,17 +155,17 @@ Task<Status> LogWriter::Write(Attempt& attempt) {
 
 // A deposed leader must not take the room that its successor needs.
 Task<Status> LogWriter::MakeRoom(uint64_t bytes) const {
-  if (Status open = co_await options_.look_at_gate(); open.Is(ErrorCode::kExists)) co_return open;
+  const Status open = co_await options_.look_at_gate(Future<Done>::Ready({}));
+  if (open.Is(ErrorCode::kExists)) co_return open;
   if (options_.make_room) co_await options_.make_room(bytes);
   co_return kOk;
 }
 
 Task<Status> LogWriter::Mark(Attempt& attempt) {
-  const Slot slot = attempt.confirmation.record.position.slot;
   for (Backoff backoff = RetryPauses();; co_await backoff.Wait()) {
     ++attempt.raises;
     const Result<Copies> sent =
-        co_await WriteLatch(store_, cluster_, LatchName(*attempt.mark), slot.value);
+        co_await WriteLatch(store_, cluster_, LatchName(*attempt.mark), attempt.slot().value);
     if (sent.Is(ErrorCode::kFull)) CO_RETURN_IF_ERROR(co_await MakeRoom(0));
     if (!sent.ok()) continue;
     marks_->Return(*std::exchange(attempt.mark, {}), attempt.raises > 1 ? Copies::kSeveral : *sent);
@@ -178,6 +181,7 @@ Task<Status> LogWriter::TryToWrite(Attempt& attempt) {
   const Promise<Done> stored;
   if (PLANTED_BUG("look_beside_write")) stored.Set({});
   TaskScope scope;
+  attempt.durable = false;
   attempt.looked = {};
   scope.Spawn(LookAfter(stored.future(), attempt));
   const Instant began = Now();
@@ -201,28 +205,38 @@ void LogWriter::PassOnStored() {
   SendWaiting();
 }
 
-// A look also answers for the records that were durable before it began, so a slow one holds them
-// up only until the next is over.
 Task<> LogWriter::LookAfter(Future<Done> stored, Attempt& attempt) {
   co_await stored;
-  const Promise<Status> looked = attempt.looked;
-  if (attempt.mark) {
-    if (const Status marked = co_await Mark(attempt); !marked.ok()) {
-      looked.Set(marked);
-      co_return;
+  attempt.durable = true;
+  heard_at_ = Now();
+  Backoff backoff = RetryPauses();
+  Status open = kOk;
+  while ((open = co_await MarkAndLook(attempt)).Is(ErrorCode::kUnavailable))
+    co_await backoff.Wait();
+  attempt.looked.Set(open);
+}
+
+// A look also answers for the other records that were as far on at both of its steps, so a slow one
+// holds its record up only until the next is over.
+Task<Status> LogWriter::MarkAndLook(Attempt& attempt) {
+  std::map<Slot, Promise<Status>> askers;
+  for (const Attempt& other : unconfirmed_) {
+    if (other.durable || PLANTED_BUG("look_answers_for_unsynced_record")) {
+      askers.emplace(other.slot(), other.looked);
     }
   }
-  for (Backoff backoff = RetryPauses();; co_await backoff.Wait()) {
-    std::vector<Promise<Status>> askers = {looked};
-    for (const Attempt& other : unconfirmed_) {
-      if ((other.stored && !other.mark) || PLANTED_BUG("look_answers_for_unsynced_record"))
-        askers.push_back(other.looked);
-    }
-    const Status open = co_await options_.look_at_gate();
-    if (open.Is(ErrorCode::kUnavailable)) continue;
-    for (const Promise<Status>& asker : askers) asker.Set(open);
-    co_return;
+  const Promise<Done> marked;
+  TaskScope scope;
+  const Future<Status> look = Start(scope, options_.look_at_gate(marked.future()));
+  if (attempt.mark) CO_RETURN_IF_ERROR(co_await Mark(attempt));
+  for (const Attempt& other : unconfirmed_) {
+    if (other.mark && !PLANTED_BUG("look_answers_for_unmarked_record")) askers.erase(other.slot());
   }
+  marked.Set({});
+  const Status open = co_await look;
+  if (open.Is(ErrorCode::kUnavailable)) co_return open;
+  for (const auto& [slot, asker] : askers) asker.Set(open);
+  co_return open;
 }
 
 void LogWriter::ConfirmPassed() {

@@ -37,7 +37,7 @@ class LogWriter {
     // If set, large records are sealed there, and compressed whatever `compresses` says.
     Executor* background = nullptr;
     // As LookAtGate.
-    std::function<Task<Status>()> look_at_gate;
+    std::function<Task<Status>(Future<Done> marked)> look_at_gate;
     // As Deputation::OnSend. May be null.
     std::function<std::optional<Panel>(Slot, bool last)> name_panel;
     // Runs for each record, in order, once it is durable and no longer counts as in flight.
@@ -70,12 +70,15 @@ class LogWriter {
 
  private:
   struct Attempt {
+    Slot slot() const { return confirmation.record.position.slot; }
+
     Confirmation confirmation;
+    bool durable = false;  // By its latest create, whose checks (O4) may yet fail.
     bool stored = false;
     std::optional<Latch> mark;  // Until it has been raised.
     int raises = 0;
     bool passed_gate = false;
-    Promise<Status> looked;  // Once it is stored and marked, any look that begins may set this.
+    Promise<Status> looked;  // For that create. Any look that follows it and the mark may set it.
   };
 
   void Split(const Bytes& batch, Duration lease, size_t state_bytes);
@@ -91,6 +94,7 @@ class LogWriter {
   Task<Status> MakeRoom(uint64_t bytes) const;
   Task<Status> Mark(Attempt& attempt);
   Task<> LookAfter(Future<Done> stored, Attempt& attempt);
+  Task<Status> MarkAndLook(Attempt& attempt);
 
   Store& store_;
   ClusterId cluster_;
@@ -99,6 +103,7 @@ class LogWriter {
   Slot confirmed_;
   std::optional<Instant> lease_from_;  // For the next record.
   StorePace pace_;
+  Instant heard_at_ = kLongAgo;  // When a create last succeeded.
   bool deposed_ = false;
   std::deque<Record> waiting_;
   std::deque<Attempt> unconfirmed_;

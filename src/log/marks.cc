@@ -1,8 +1,16 @@
 #include "log/marks.h"
 
+#include <algorithm>
+
 #include "base/hooks.h"
 
 namespace varve {
+namespace {
+
+// Enough unless writes are heavy, or the store is distant.
+constexpr size_t kUsualMarks = 9;
+
+}  // namespace
 
 Marks::Marks(Store& store, ClusterId cluster, const std::vector<Latch>& first, size_t most,
              std::function<Task<Status>()> make_room)
@@ -12,13 +20,19 @@ Marks::Marks(Store& store, ClusterId cluster, const std::vector<Latch>& first, s
       make_room_(std::move(make_room)),
       next_(first.front()),
       free_(first.begin() + 1, first.end()),
-      stock_(first.size()) {
+      stock_(first.size()),
+      wanted_(std::min(most, kUsualMarks)) {
   tasks_.Spawn(KeepStocked());
 }
 
 Future<Marks::Pair> Marks::Take() {
   Future<Pair> pair = takers_.emplace_back().future();
   HandOut();
+  // Before a record has to wait, since a new mark takes two requests.
+  if (free_.empty() && stock_ >= wanted_ && wanted_ < most_) {
+    wanted_ = std::min(2 * wanted_, most_);
+    lacking_.Notify();
+  }
   return pair;
 }
 
@@ -40,13 +54,15 @@ void Marks::HandOut() {
 
 Task<> Marks::KeepStocked() {
   for (;; co_await lacking_.Wait()) {
-    for (Backoff backoff(2ms, 250ms); stock_ < most_;) {
+    for (Backoff backoff(2ms, 250ms); stock_ < wanted_;) {
       if (!spent_.empty()) std::ignore = store_.Delete(std::exchange(spent_, {}));
       std::vector<Latch> made;
-      const Status all = co_await MakeLatches(store_, cluster_, next_.epoch, most_ - stock_, made);
+      const Status all =
+          co_await MakeLatches(store_, cluster_, next_.epoch, wanted_ - stock_, made);
       stock_ += made.size();
       free_.insert(free_.end(), made.begin(), made.end());
       HandOut();
+      if (all.Is(ErrorCode::kFull)) wanted_ = std::min(wanted_, kUsualMarks);
       if (all.Is(ErrorCode::kFull) && stock_ < kLeastMarks) std::ignore = co_await make_room_();
       if (!all.ok()) co_await backoff.Wait();
     }

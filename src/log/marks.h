@@ -19,8 +19,8 @@ class Marks {
     Latch next;
   };
 
-  // `first` are those of the epoch's start. It keeps `most`, and awaits `make_room` if a full store
-  // leaves it too few to go on.
+  // `first` are those of the epoch's start. It makes more when it runs short, up to `most`, and
+  // awaits `make_room` if a full store leaves it too few to go on.
   Marks(Store& store, ClusterId cluster, const std::vector<Latch>& first, size_t most,
         std::function<Task<Status>()> make_room);
 
@@ -41,6 +41,7 @@ class Marks {
   Latch next_;
   std::vector<Latch> free_;
   size_t stock_;  // Free, in use, and the next.
+  size_t wanted_;
   std::deque<Promise<Pair>> takers_;
   std::vector<std::string> spent_;
   Signal lacking_;

@@ -33,7 +33,8 @@ Instant BatchBuilder::SealTime(const Pace& pace) const {
   if (open_bytes_ >= window_.batch_bytes()) return kLongAgo;
   const bool idle = pace.records_in_flight == 0;
   // Spread the creates in flight evenly, so that a write never waits long for the next one.
-  const auto share = create_time_ / static_cast<int64_t>(tuning_.records_in_flight);
+  const Duration share = std::max(create_time_ / tuning_.sequencer.overlapping_creates,
+                                  std::min(create_time_, tuning_.sequencer.overlap_from));
   if ((!open_.verdicts.empty() && !pace.sparing) || open_.checkpoint || wanted_ || pace.has_news) {
     const int64_t few = tuning_.sequencer.nodes_per_spacing;
     const int64_t nodes = std::clamp(pace.nodes, few, few * tuning_.sequencer.most_spacings);

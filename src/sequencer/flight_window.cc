@@ -8,14 +8,16 @@ namespace {
 
 // A quarter of the time at which StorePace calls a store too slow.
 constexpr Duration kLongestQueue = 250ms;
+constexpr size_t kLeastBatches = 4;
 constexpr size_t kFirstBytes = 512 * kKiB;
 constexpr size_t kLeastBytes = 128 * kKiB;
 
 }  // namespace
 
 FlightWindow::FlightWindow(const Tuning& tuning, Duration distance)
-    : batches_(tuning.records_in_flight),
-      most_bytes_(batches_ * tuning.record_bytes),
+    : batches_(std::min(tuning.records_in_flight, kLeastBatches)),
+      record_bytes_(tuning.record_bytes),
+      most_bytes_(tuning.records_in_flight * tuning.record_bytes),
       least_bytes_(std::min(kLeastBytes, most_bytes_)),
       window_bytes_(std::min(kFirstBytes, most_bytes_)),
       distance_(distance),
@@ -42,7 +44,7 @@ void FlightWindow::OnStored(const Flight& flight, Duration took) {
     // One stall delays every batch in flight. Only a queue also delays those that are sent next.
     if (!flight.follows_late) return;
     window_bytes_ = std::max(std::min(window_bytes_, fitting) * 3 / 4, least_bytes_);
-  } else if (2 * batches_ * flight.bytes >= flight.window_bytes) {
+  } else if (2 * flight.bytes >= BatchBytesIn(flight.window_bytes)) {
     // Only a batch that was at least half full says that the link can take more.
     window_bytes_ =
         std::max(window_bytes_, std::min({fitting, 2 * flight.window_bytes, most_bytes_}));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "flow/tuning.h"
 
 namespace varve {
@@ -23,17 +25,20 @@ class FlightWindow {
   FlightWindow(const Tuning& tuning, Duration distance);
 
   // A batch of this size is full.
-  size_t batch_bytes() const { return window_bytes_ / batches_; }
-  // False if commits that are larger than a batch have used up the window.
-  bool has_room() const {
-    return window_bytes_ == most_bytes_ || flying_bytes_ < window_bytes_ + batch_bytes();
-  }
+  size_t batch_bytes() const { return BatchBytesIn(window_bytes_); }
+  // Whether more commits may join the open batch.
+  bool has_room() const { return window_bytes_ == most_bytes_ || flying_bytes_ < window_bytes_; }
 
   Flight OnSent(size_t bytes);
   void OnStored(const Flight& flight, Duration took);
 
  private:
-  const size_t batches_;
+  size_t BatchBytesIn(size_t window_bytes) const {
+    return std::min(window_bytes / batches_, record_bytes_);
+  }
+
+  const size_t batches_;  // In a window that is too narrow for full records.
+  const size_t record_bytes_;
   const size_t most_bytes_;
   const size_t least_bytes_;
   size_t window_bytes_;

@@ -34,7 +34,7 @@ class Sequencer {
     // Must stop all use of the lease.
     std::function<void()> on_handover;
     // As for LogWriter.
-    std::function<Task<Status>()> look_at_gate;
+    std::function<Task<Status>(Future<Done> marked)> look_at_gate;
     std::function<std::optional<Panel>(Slot, bool last)> name_panel;
     // Whether reads would rely on a lease, so that records must state one (F11).
     std::function<bool()> takes_leases;

@@ -132,7 +132,7 @@ class BackedStore : public Store {
 Result<std::unique_ptr<Backend>> OpenBackend(const StoreOptions& options) {
   constexpr std::string_view kFileScheme = "file://";
   const std::string& url = options.url;
-  if (url.starts_with("s3://")) return OpenS3Backend(url, options.tuning);
+  if (NamesS3(url)) return OpenS3Backend(url, options.tuning);
   if (url.starts_with("file:///")) {
     return OpenDirectoryBackend(url.substr(kFileScheme.size()), options);
   }

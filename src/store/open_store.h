@@ -9,6 +9,8 @@
 
 namespace varve {
 
+inline bool NamesS3(std::string_view url) { return url.starts_with("s3://"); }
+
 struct StoreOptions {
   // A directory path, file:///path or s3://bucket/prefix.
   std::string url;

@@ -300,7 +300,7 @@ class LogWriterTest : public LogTest {
       {kOld, {1}},
       {.record_bytes = kMiB,
        .records_in_flight = 2,
-       .look_at_gate = [this] { return LookAtGate(box_.store(), kCluster, {kOld}); },
+       .look_at_gate = std::bind_front(LookAtGate, std::ref(box_.store()), kCluster, GateId{kOld}),
        .on_confirmed = [this](const Confirmation& next) { confirmed_.push_back(next); }}};
 };
 

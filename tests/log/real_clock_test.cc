@@ -15,13 +15,13 @@ TEST(OnARealClock, ALateHandoverIsNotConfirmedBesideALaterEpoch) {
   ASSERT_TRUE(loop.Run(AsTask(store->Create(successors, Bytes("."), Lane::kLog))).ok());
 
   const Promise<bool> confirmed;
-  LogWriter writer(
-      *store, ClusterId{1}, {Epoch{1, 10}, Slot{1}},
-      {.record_bytes = kMiB,
-       .records_in_flight = 1,
-       .look_at_gate = [&] { return LookAtGate(*store, ClusterId{1}, {Epoch{1, 10}}); },
-       .on_confirmed = [&](const Confirmation&) { confirmed.Set(true); },
-       .on_deposed = [&](const Error&) { confirmed.Set(false); }});
+  LogWriter writer(*store, ClusterId{1}, {Epoch{1, 10}, Slot{1}},
+                   {.record_bytes = kMiB,
+                    .records_in_flight = 1,
+                    .look_at_gate = std::bind_front(LookAtGate, std::ref(*store), ClusterId{1},
+                                                    GateId{Epoch{1, 10}}),
+                    .on_confirmed = [&](const Confirmation&) { confirmed.Set(true); },
+                    .on_deposed = [&](const Error&) { confirmed.Set(false); }});
   writer.HandOver(Bytes("a client's write"), {});
   EXPECT_FALSE(loop.Run(AsTask(confirmed.future())));
 }

@@ -57,5 +57,26 @@ TEST_F(Batches, CountAsUnconfirmedUntilTheirLastPartIs) {
   EXPECT_EQ(batches_.unconfirmed_bytes(), 0);
 }
 
+TEST(BatchSpacing, FollowsTheTimeOfACreate) {
+  const auto spacing = [](Duration overlap_from, Duration create) {
+    const Tuning tuning{.sequencer = {.overlap_from = overlap_from}};
+    BatchBuilder batches(tuning, create);
+    const Instant start;
+    for (int record = 0; record < 200; ++record) {
+      const BatchPart part{batches.Seal(start, start)};
+      batches.OnStored(part, start, start + create);
+      batches.OnConfirmed(part);
+    }
+    batches.WantSoon();
+    EXPECT_LT(batches.SealTime({.heartbeat = 1s}), start + 1ms) << "with none in flight";
+    const Instant next = batches.SealTime({.heartbeat = 1s, .records_in_flight = 1});
+    return std::chrono::round<std::chrono::milliseconds>(next - start);
+  };
+  EXPECT_EQ(spacing(0s, 8ms), 2ms);
+  EXPECT_EQ(spacing(25ms, 8ms), 8ms);
+  EXPECT_EQ(spacing(25ms, 60ms), 25ms);
+  EXPECT_EQ(spacing(25ms, 400ms), 100ms);
+}
+
 }  // namespace
 }  // namespace varve

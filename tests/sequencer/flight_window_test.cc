@@ -26,5 +26,17 @@ TEST(FlightWindow, ShrinksForAQueueButNotForAShortStall) {
   EXPECT_LT(window.batch_bytes(), tuning.record_bytes);
 }
 
+TEST(FlightWindow, HoldsAFewBatchesAtFirstAndAnyNumberOnAWideLink) {
+  FlightWindow window(Tuning{}, 150ms);
+  std::vector<FlightWindow::Flight> flights;
+  while (window.has_room()) flights.push_back(window.OnSent(window.batch_bytes()));
+  EXPECT_EQ(flights.size(), 4);
+  for (const auto& flight : flights) window.OnStored(flight, 150ms);
+
+  for (int round = 0; round < 5; ++round) Round(window, 150ms);
+  window.OnSent(kGiB);
+  EXPECT_TRUE(window.has_room());
+}
+
 }  // namespace
 }  // namespace varve

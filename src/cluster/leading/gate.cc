@@ -12,9 +12,9 @@ Task<Status> Gate::Look() {
   co_return co_await RunOn(proofs, vouch);
 }
 
-Task<Status> Gate::LookInStore() {
+Task<Status> Gate::LookInStore(Future<Done> marked) {
   const Storage& storage = shared_.environment.storage;
-  return LookAtGate(*storage.store, storage.cluster, id_);
+  return LookAtGate(*storage.store, storage.cluster, id_, std::move(marked));
 }
 
 Timestamp Gate::ProofDate() const {

@@ -19,7 +19,7 @@ class Gate : public std::enable_shared_from_this<Gate> {
   // As LookAtGate. Deputies answer in the store's place, if they can (D2).
   Task<Status> Look();
   // The same, whatever deputies say.
-  Task<Status> LookInStore();
+  Task<Status> LookInStore(Future<Done> marked = Future<Done>::Ready({}));
 
   Epoch epoch() const { return id_.epoch; }
   Deputies& deputies() { return deputies_; }

@@ -35,7 +35,7 @@ Leader::Leader(NodeContext& node)
                           node_.replica.SetLeading(false);
                         }
                       },
-                  .look_at_gate = [this] { return prover_.Look(); },
+                  .look_at_gate = std::bind_front(&Prover::Look, &prover_),
                   .name_panel = [this](Slot slot, bool last) { return prover_.OnSend(slot, last); },
                   .takes_leases = [this] { return node_.shared.freezes.counted(); },
                   .may_have_thawed = [this] { return MayHaveThawed(node_.shared.freezes); },

@@ -61,7 +61,8 @@ Task<> Prover::RunDeputies(Promise<Done> ended) {
   for (;; co_await Sleep(kDeputiesInterval)) {
     // A candidate may dismiss the panel, and then find that the store takes no claim.
     if (!gate_->deputies().sitting() && !gate_->deputies().dismissed()) continue;
-    const Status open = co_await Within(Now() + 4 * kDeputiesInterval, ProveBy(&Gate::Look));
+    const Status open =
+        co_await Within(Now() + 4 * kDeputiesInterval, ProveBy(gate_->Look(), /*in_store=*/false));
     if (open.ok()) OnVouched();
     if (open.Is(ErrorCode::kExists)) sequencer_.OnDeposed(open.error());
   }
@@ -85,12 +86,11 @@ Task<> Prover::RunDesk() {
   sequencer_.OnDeposed(co_await deposed.future());
 }
 
-Task<Status> Prover::ProveBy(Task<Status> (Gate::*look)()) {
+Task<Status> Prover::ProveBy(Task<Status> look, bool in_store) {
   const Instant sent_at = Now();
   Freezes& freezes = node_.shared.freezes;
-  const bool proves_reads =
-      look == &Gate::LookInStore || freezes.counted() || due_writes_->AllowsUndatedProof();
-  CO_RETURN_IF_ERROR(co_await std::invoke(look, gate_));
+  const bool proves_reads = in_store || freezes.counted() || due_writes_->AllowsUndatedProof();
+  CO_RETURN_IF_ERROR(co_await std::move(look));
   freezes.CheckHostClock();
   const Instant frozen_at = freezes.long_noticed_at();
   if (frozen_at > frozen_at_ && freezes.counted()) sequencer_.OnFrozen();

@@ -19,7 +19,9 @@ class Prover {
   ~Prover();
 
   // As LookAtGate. Only the store confirms a record, since a takeover tells the deputies nothing.
-  Task<Status> Look() { return ProveBy(&Gate::LookInStore); }
+  Task<Status> Look(Future<Done> marked) {
+    return ProveBy(gate_->LookInStore(std::move(marked)), /*in_store=*/true);
+  }
 
   // Whether a panel sits, and a look that it may answer in the store's place.
   bool has_deputies() const { return gate_->deputies().sitting(); }
@@ -33,7 +35,8 @@ class Prover {
   void OnConfirmed(Slot slot);
 
  private:
-  Task<Status> ProveBy(Task<Status> (Gate::*look)());
+  // `look` has not begun.
+  Task<Status> ProveBy(Task<Status> look, bool in_store);
   Task<> RunDesk();
   Task<> RunDeputies(Promise<Done> ended);
   void OnVouched();

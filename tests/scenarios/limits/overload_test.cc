@@ -13,7 +13,7 @@ class Overload : public testing::Test {
  protected:
   Overload() { SetStoreLatency(cluster_, 40ms); }
 
-  TestCluster cluster_{{.node = {.tuning = {.record_bytes = 8 * kKiB}}}};
+  TestCluster cluster_{{.node = {.tuning = {.record_bytes = 8 * kKiB, .records_in_flight = 4}}}};
   Crowd crowd_{cluster_};
 };
 
