@@ -169,6 +169,7 @@ TEST(Csv, AsksForTheHeadersLineIfTwoLinesCouldBeIt) {
            Case{"IN,India\nID,Indonesia\nIE,Ireland\n", 2, 2, "IE"},
            Case{"ID,A-456\nid,name\n1,x\n", 2, 2, "1"},
            Case{"Sorted by,id\n\nid,port\n1,Hull\n2,Hull\n", 3, 3, "1,2"},
+           Case{"Sorted by,ID\nID,port\n1,Hull\n2,Hull\n", 2, 2, "1,2"},
            Case{"Id,,\nid,a,b\n1,x,y\n", 2, 2, "1"},
            Case{"ID\n\nid;a\n1;x\n", 3, 3, "1"},
            Case{"id,name\nid,Indonesian\n", 2, 1, "id"},

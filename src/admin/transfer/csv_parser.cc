@@ -139,7 +139,8 @@ Status CsvParser::CheckHeaderAgainst(Cells cells, std::string_view text, uint64_
     return BadLine(line, "this underlines the header, as in a printed table. Save that as CSV");
   }
   if (options_.header_line != 0) return kOk;
-  const bool names_key = first_row_ && absl::c_linear_search(cells, options_.key_column);
+  const bool names_key = first_row_ && (absl::c_linear_search(cells, options_.key_column) ||
+                                        absl::c_linear_search(cells, header_.key_name()));
   const bool is_wider = header_.names.size() == 1 && text.find('"') == std::string_view::npos &&
                         cells.front().find_first_of(kDelimiters) != std::string::npos;
   if (!names_key && !is_wider) return kOk;
