@@ -10,9 +10,13 @@
 #include "log/deputation.h"
 #include "net/event_loop.h"
 #include "store/open_store.h"
+#include "store/place.h"
 
 namespace varve {
 namespace {
+
+// A day in 2001. Any log reaches a smaller number, such as a time in seconds, so it proves nothing.
+constexpr Timestamp kLeastTimestamp{1'000'000'000'000'000};
 
 struct TakeoverOptions {
   StoreOptions store;
@@ -27,8 +31,11 @@ Task<Status> TakeOverAndReport(Store& store, TakeoverOptions options) {
   }
   CO_RETURN_IF_ERROR(identity);
   OwnedStore owned(store, kIdentityName, identity->id);
-  CO_ASSIGN_OR_RETURN(const std::optional<Panel> gone,
-                      co_await TakeOver(owned, identity->id, options.given));
+  CO_ASSIGN_OR_RETURN(const StorePlace place,
+                      co_await FindPlace(store, options.store.url, std::string(kIdentityName)));
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<Panel> gone,
+      co_await TakeOver(owned, identity->id, options.given, place, FindHost(options.store.url)));
   if (const auto through = options.given.stopped_through) {
     fmt::print("The log reaches {}. Start the nodes of this release.\n", *through);
   } else if (gone) {
@@ -44,6 +51,11 @@ Task<Status> TakeOverAndReport(Store& store, TakeoverOptions options) {
 
 Action ActionOf(const std::shared_ptr<TakeoverOptions>& options) {
   return [options]() -> Status {
+    if (const auto through = options->given.stopped_through; through && through < kLeastTimestamp) {
+      return MakeError(ErrorCode::kInvalid,
+                       "--through {} is no timestamp. Give what NOW gave, which is in microseconds",
+                       *through);
+    }
     ASSIGN_OR_RETURN(const auto store, OpenStore(options->store));
     return BlameSettings(*store, RunTask(TakeOverAndReport(*store, *options)));
   };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
+#include "cluster/context/copied_store.h"
 #include "layers/manifest_store.h"
 #include "log/batch.h"
 #include "log/campaign.h"
@@ -34,17 +35,18 @@ struct Reach {
   Status Add(const Record& record) {
     ASSIGN_OR_RETURN(const std::optional<Batch> batch, assembler.Add(record));
     if (batch) ts = batch->closed.ts;
+    if (batch && batch->state) state = *batch->state;
     return kOk;
   }
 
   Timestamp ts;
+  ClusterState state;
   BatchAssembler assembler;
 };
 
 class Takeover {
  public:
-  Takeover(Store& store, ClusterId cluster, Assurances given)
-      : store_(store), cluster_(cluster), given_(given) {}
+  Takeover(const Storage& storage, Assurances given) : storage_(storage), given_(given) {}
 
   Task<Result<std::optional<Panel>>> Run() {
     CO_ASSIGN_OR_RETURN(const bool has_log, co_await Restart());
@@ -55,6 +57,14 @@ class Takeover {
     }
     if (!has_log) co_return std::nullopt;
     CO_RETURN_IF_ERROR(co_await ReadToEnd());
+    if (!given_.store_has_moved && MayBeACopy(storage_, reach_.state, tailer_.tail())) {
+      co_return Error{
+          ErrorCode::kInvalid,
+          "the last leader had its store in another place, so this may be a copy, and nothing was "
+          "changed. To clone a cluster, use `varve backup` and `varve restore`. If you have moved "
+          "the store, and no node will use the old one again, run `varve takeover "
+          "--store-has-moved`"};
+    }
     end_ = tailer_.next();
     const std::optional<Panel> gone = tailer_.last_panel();
     if (!gone && !IsOrdered()) co_return gone;
@@ -92,10 +102,9 @@ class Takeover {
   // Goes to the newest root's cut. False if the log is still that of a release without deputies.
   Task<Result<bool>> Restart() {
     CO_ASSIGN_OR_RETURN(Root root, co_await roots_.Newest());
-    const Storage storage{.store = &store_, .cluster = cluster_};
-    CO_ASSIGN_OR_RETURN(const Manifest manifest, co_await LoadManifest(storage, root.checkpoint));
+    CO_ASSIGN_OR_RETURN(const Manifest manifest, co_await LoadManifest(storage_, root.checkpoint));
     LogPosition first{manifest.cut.leadership.epoch, root.cut_slot + 1};
-    reach_ = {.ts = manifest.cut.time.ts};
+    reach_ = {.ts = manifest.cut.time.ts, .state = manifest.cut.state};
     CO_ASSIGN_OR_RETURN(const bool is_old, co_await format2::IsOld(store_, cluster_, first.epoch));
     if (is_old) {
       format2::OldLog log(store_, cluster_, first, root.confirmed);
@@ -206,8 +215,9 @@ class Takeover {
     co_await filler_.ReleaseCrumbs(1, /*spared=*/0);
   }
 
-  Store& store_;
-  const ClusterId cluster_;
+  const Storage storage_;
+  Store& store_ = *storage_.store;
+  const ClusterId cluster_ = storage_.cluster;
   const Assurances given_;
   Roots roots_{store_, cluster_};
   Reach reach_;  // Of the records that the tailer has delivered.
@@ -224,8 +234,10 @@ class Takeover {
 
 }  // namespace
 
-Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster, Assurances given) {
-  Takeover takeover(store, cluster, given);
+Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster, Assurances given,
+                                            std::optional<StorePlace> place,
+                                            std::optional<StoreHost> host) {
+  Takeover takeover({.store = &store, .cluster = cluster, .place = place, .host = host}, given);
   co_return co_await takeover.Run();
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/task.h"
 #include "layers/panel.h"
+#include "store/place.h"
 #include "store/store.h"
 
 namespace varve {
@@ -23,7 +24,10 @@ struct Assurances {
 // Closes the gate, outwaits the panel in the place of a dismissal (D5), and begins an epoch that
 // any node may take over. Gives the panel that it has passed over, or nothing if the log ends with
 // none. It first watches the log for a while, and fails with kInvalid if anyone is still writing
-// it.
-Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster, Assurances given = {});
+// it. So it does if `place` or `host` shows the store to be a copy, unless it is said to have
+// moved.
+Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster, Assurances given = {},
+                                            std::optional<StorePlace> place = {},
+                                            std::optional<StoreHost> host = {});
 
 }  // namespace varve

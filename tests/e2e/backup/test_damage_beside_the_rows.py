@@ -50,11 +50,12 @@ def test_verify_passes_an_upgrade_that_was_killed_after_an_anchor(
     start_cluster,
     tmp_path,
 ):
-    old = Release("0.2.0", tmp_path) / "store"
+    release = Release("0.2.0", tmp_path)
+    old = release / "store"
     old_roots = len(list((old / "roots").iterdir()))
     upload(old, f"{BUCKET}/old", proxy.direct)
     store, roots = f"s3://{BUCKET}/old", folder.parent / "old" / "roots"
-    varve("upgrade", "--store", store, "--through", 0)
+    varve("upgrade", "--store", store, "--through", release.expected["commits"][-1][0])
     node = start_cluster(nodes=1, store=store).leader()
     wait_until(lambda: len(list(roots.iterdir())) >= old_roots + 2, "a settled root")
     with proxy.holding("PUT", "/roots/") as wait_until_held:

@@ -105,6 +105,12 @@ def test_a_restored_store_that_never_served_is_upgraded(minio, start_cluster, tm
     expect_upgrade(start_cluster, store, release.expected["backups"][-1], release / "restored")
 
 
+def test_a_time_in_seconds_is_no_proof(tmp_path):
+    release = Release("0.3.0", tmp_path)
+    refused = upgrade(release / "cut-short", last_write(release) // 1_000_000)
+    assert (refused.returncode, "microseconds" in refused.stderr) == (2, True), refused
+
+
 def test_a_store_from_a_directory_needs_only_word_of_its_move(minio, start_cluster, tmp_path):
     release, store = Release("0.4.0", tmp_path), f"{minio}/{uuid.uuid4().hex}"
     upload(release / "store", store.removeprefix("s3://"), os.environ)

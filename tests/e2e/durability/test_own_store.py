@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 import redis
+from availability.test_deputies import Panel
 from harness import PATIENCE, varve, wait_until
 from images import on_image, with_image
 from minio_server import BUCKET, running_minio
@@ -139,6 +140,21 @@ def test_node_on_a_copy_does_not_lead_if_the_original_is_silent(start_cluster, s
     varve("takeover", "--store-has-moved", "--store", tmp_path / "copy")
     staging.start()
     assert staging.call("GET", "k") == b"real"
+
+
+@pytest.mark.parametrize("tool", ["takeover", "takeover --store-is-whole", "upgrade --through {}"])
+def test_no_tool_accepts_a_copy_unless_told_of_a_move(start_cluster, store, tmp_path, tool):
+    cluster, copy = start_cluster(nodes=3, store=store), tmp_path / "copy"
+    cluster.leader().call("CONFIG", "SET", "deputies", 2)
+    written = Panel(cluster).leader.call("PUT", "k", "real")
+    for node in cluster.nodes:
+        node.kill()
+    shutil.copytree(store, copy)
+    before = contents(copy)
+    refused = varve(*tool.format(written).split(), "--store", copy, check=False, timeout=120)
+    assert (refused.returncode, "--store-has-moved" in refused.stderr) == (2, True), refused
+    assert contents(copy) == before
+    expect_exit(cluster.add_node(wait=False, store=copy), "uses another store")
 
 
 def test_node_on_a_copy_under_another_prefix_does_not_lead(start_cluster, tmp_path):

@@ -58,11 +58,13 @@ def test_a_leader_behind_such_a_proxy_stops_at_its_next_trial(start_cluster):
 
 
 def test_a_node_upgrades_a_store_that_had_versioning_and_tells_of_that(start_cluster, tmp_path):
-    old = Release("0.3.0", tmp_path) / "store"
+    release = Release("0.3.0", tmp_path)
+    old = release / "store"
     set_versioning("Enabled")
     upload(old, f"{BUCKET}/old", os.environ)
     set_versioning("Suspended")
-    varve("upgrade", "--store", f"s3://{BUCKET}/old", "--through", 0)
+    through = release.expected["commits"][-1][0]
+    varve("upgrade", "--store", f"s3://{BUCKET}/old", "--through", through)
     node = start_cluster(1, store=f"s3://{BUCKET}/old").leader()
     expected = rows_at(start_cluster(1, store=old).leader(), "LATEST")
     assert wait_until(lambda: rows_at(node, "LATEST")) == expected
