@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hooks.h"
+#include "cluster/context/copied_store.h"
 #include "cluster/messages/complaints.h"
 #include "migration/unproved_end.h"
 #include "store/date.h"
@@ -123,12 +124,8 @@ void Follower::NoteLeadership() {
 }
 
 bool Follower::MayBeOnACopy() const {
-  const ClusterState& state = *node_.replica.view().state;
-  const std::optional<Residence>& last = state.residence;
-  const Storage& own = node_.shared.environment.storage;
-  if (node_.shares_store || !last || tailer_.tail().last_takeover > last->epoch) return false;
-  return (own.place && own.place->IsApartFrom(last->place)) ||
-         (own.host && state.host && own.host->IsApartFrom(*state.host));
+  return !node_.shares_store &&
+         MayBeACopy(node_.shared.environment.storage, *node_.replica.view().state, tailer_.tail());
 }
 
 void Follower::RefuseOtherStore() {
@@ -143,8 +140,8 @@ void Follower::RefuseOtherStore() {
       ErrorCode::kInvalid,
       "the last leader, at {}, uses another store, and one of the two is a copy. Give all nodes "
       "the same --store. To clone a cluster, use `varve backup` and `varve restore`. If you have "
-      "moved the store, and no node will use the old one again, run `varve takeover "
-      "--store-has-moved` on this one",
+      "moved the store or renamed its machine, and no node will use another copy again, run "
+      "`varve takeover --store-has-moved` on this one",
       view.leadership->peer_address));
 }
 
