@@ -47,4 +47,4 @@ In each, `upgrade` refused while the old cluster ran, every one of 200 writes wa
 On MinIO a new node exited with the upgrade step. In a directory it logged that step, and made no link.
 
 **A find on the way.** Several scenarios turned their store into a MinIO after the first election, so they ran an epoch with no latches, which no cluster of 0.4.0 has.
-They now have latches from the start, and pass, but for `TooSlowMinio`, which is left as it was. With latches and 1.1 s for each request, its writes get `UNKNOWN` even after the lease is raised.
+They now have latches from the start, and pass, but for `TooSlowMinio`, which is now expected to fail. With latches and 1.1 s for each request, its writes get `UNKNOWN` even after the lease is raised.

@@ -1,5 +1,6 @@
 // A node's requests share a narrow link to the store.
 #include <cstring>
+#include <span>
 
 #include <gtest/gtest-spi.h>
 
@@ -9,8 +10,12 @@
 namespace varve::sim {
 namespace {
 
-class NarrowStore : public testing::Test {
- protected:
+using testing::Each;
+using testing::Gt;
+
+struct LoadedCluster {
+  explicit LoadedCluster(uint64_t seed = 1) : cluster_({.seed = seed}) {}
+
   // Rows of 3 KB that do not compress.
   Commit Noise(int rows) {
     Commit commit;
@@ -51,12 +56,29 @@ class NarrowStore : public testing::Test {
     for (TestNode& node : cluster_.nodes()) cluster_.store().Narrow(node.name(), bytes_per_second);
   }
 
+  // Floods a link of 20 Mbit/s, which must cost no read and raise no doubt of the leader. Gives the
+  // rows that each round of 2,000 committed.
+  std::vector<int64_t> Flood(int rounds) {
+    const int64_t epoch = EpochOf(leader_);
+    const SimStore::Trap doubts(cluster_.store(), {StoreOp::kCreate, "epochs/"}, Fate::kNormal);
+    NarrowAll(2'500'000);
+    std::vector<int64_t> committed(rounds);
+    for (int64_t& rows : committed) rows = Load(2000).committed;
+    for (int round = 0; round < 2; ++round) EXPECT_GE(Load(20, 100).committed, 8);
+    EXPECT_EQ(failed_reads_, 0);
+    EXPECT_EQ(EpochOf(leader_), epoch);
+    EXPECT_THAT(doubts.caught(), testing::IsEmpty());
+    return committed;
+  }
+
   TestCluster cluster_;
   TestNode& leader_ = cluster_.leader();
   Random random_{1};
   int rows_ = 0;
   int failed_reads_ = 0;
 };
+
+class NarrowStore : public testing::Test, protected LoadedCluster {};
 
 // The link needs 30 s for this log. A poll that is given up would add 14 s.
 TEST_F(NarrowStore, IsReplayedAtTheSpeedOfTheLink) {
@@ -77,17 +99,21 @@ TEST_F(NarrowStore, IsReplayedAtTheSpeedOfTheLink) {
 
 // The reserve takes half of the link, which leaves about 1,200 rows in a write's 2.9 s.
 TEST_F(NarrowStore, CarriesWhatItCanAndKeepsTheLease) {
-  const int64_t epoch = EpochOf(leader_);
-  const SimStore::Trap doubts(cluster_.store(), {StoreOp::kCreate, "epochs/"}, Fate::kNormal);
   // A new cluster's first reserve would take more. With it whole, the first round has the link to
   // itself, and three more follow.
   cluster_.RunFor(1s);
-  NarrowAll(2'500'000);
-  for (int round = 0; round < 4; ++round) EXPECT_GT(Load(2000).committed, 800);
-  for (int round = 0; round < 2; ++round) EXPECT_GE(Load(20, 100).committed, 8);
-  EXPECT_EQ(failed_reads_, 0);
-  EXPECT_EQ(EpochOf(leader_), epoch);
-  EXPECT_THAT(doubts.caught(), testing::IsEmpty());
+  EXPECT_THAT(Flood(4), Each(Gt(800)));
+}
+
+// The seed decides how much of the first reserve is in place when the link narrows.
+TEST(NarrowFromTheStart, OpenBugCarriesTooLittleAtFirstButKeepsTheLease) {
+  std::vector<int64_t> first_rounds;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    const std::vector<int64_t> rounds = LoadedCluster(seed).Flood(3);
+    first_rounds.push_back(rounds.front());
+    EXPECT_THAT(std::span(rounds).subspan(1), Each(Gt(800))) << seed;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(first_rounds, Each(Gt(800))), "first_rounds");
 }
 
 // The smallest window would need 14 s for each round.

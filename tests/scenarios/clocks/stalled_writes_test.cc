@@ -33,7 +33,10 @@ class LeaderEndsAfterAStall : public ExactDates,
       RestartAll(cluster_);
     }
     cluster_.leader();
-    led_by_ = end == End::kPowerCut ? TrueDate() + hold + kTooSoon : landed + 5s - kTooSoon;
+    // Dates are in doubt until the next leader only if no batch has logged the confirmation.
+    // With clocks at odds, they are for as long again as the write was held.
+    const bool in_doubt = end == End::kPowerCut && after < 500;
+    led_by_ = in_doubt ? TrueDate() + (error == 0 ? 0s : hold + kTooSoon) : landed + 5s - kTooSoon;
     cluster_.RunFor(30s);
     return landed - kTooSoon;
   }

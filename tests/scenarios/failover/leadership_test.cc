@@ -332,12 +332,15 @@ TEST(Handover, EndsTheOldLeadersLeaseEvenIfItHearsNothingMore) {
   EXPECT_EQ(old.Get("k"), "LAGGING");
 }
 
-TEST(RestartedNode, DoesNotTakeTheLastRecordBeforeAFailoverForNow) {
+// The parameter says whether the leader logs that its last write was confirmed.
+class RestartedNode : public testing::TestWithParam<bool> {};
+
+TEST_P(RestartedNode, DoesNotTakeTheLastRecordBeforeAFailoverForNow) {
   TestCluster cluster({.settings = {.retention = 1h, .checkpoint_interval = 1h, .lease = 2s}});
   TestNode& node = cluster.leader();
   cluster.RunFor(1s);
-  node.Put("k", "v");
-  AwaitLoggedConfirmations(cluster);
+  const Timestamp written = node.Put("k", "v");
+  if (GetParam()) AwaitLoggedConfirmations(cluster);
   const Timestamp killed_at = node.view()->applied_ts();
   node.Kill();
   cluster.RunFor(1s);
@@ -349,8 +352,11 @@ TEST(RestartedNode, DoesNotTakeTheLastRecordBeforeAFailoverForNow) {
   const Result<Timestamp> ts =
       client.Call([when](Session& session) { return session.Resolve(when); }).get();
   ASSERT_EQ(Outcome(ts), "OK");
-  EXPECT_GE(*ts, killed_at + 500ms);
+  // An age may leave out a write in doubt (F9), but nothing before it.
+  EXPECT_GE(*ts, GetParam() ? killed_at + 500ms : written - 1us);
 }
+
+INSTANTIATE_TEST_SUITE_P(Logged, RestartedNode, testing::Bool());
 
 TEST(BusyLeader, ThatStopsDeadWithRecordsInFlightIsReplacedSoonAfterItsLease) {
   TestCluster cluster;
