@@ -11,8 +11,8 @@ inline Error UnprovedEnd() {
       "release 0.3.0 or earlier led this cluster last, and this kind of store could hide the "
       "end of its log. Stop the writers, note what NOW gives, stop every old node, and run "
       "`varve upgrade --store URL --through TS` with that timestamp. If instead you have copied "
-      "the store here from a directory or from Amazon's S3, run `varve takeover "
-      "--store-has-moved`"};
+      "the store here from a directory or from Amazon's S3, or 0.4.0 took this server for "
+      "Amazon's and it is not, stop every node and run `varve takeover --store-has-moved`"};
 }
 
 }  // namespace varve
