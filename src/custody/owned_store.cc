@@ -94,24 +94,11 @@ class OwnedStore::Claim {
     const bool check_after = root || self->store_.may_misplace();
     const Instant sent_at = Now();
     const Instant check_due = sent_at + self->check_time_.load();
-    const std::optional<LogPosition> record = ParseRecordName(name);
-    const std::vector<LogPosition> earlier =
-        record ? self->chain_.OnSend(*record) : std::vector<LogPosition>();
     const size_t size = bytes.size();
     TaskScope scope;
     std::vector<Future<Status>> looks;
-    // What follows the store's answer does not wait for a reading of the id beside it.
-    const auto send = [&]() -> Task<Status> {
-      const Status answer = co_await (once ? self->store_.CreateOnce(name, std::move(bytes))
-                                           : self->store_.Create(name, std::move(bytes), lane));
-      if (answer.ok()) stored.Set({});
-      if (record && (answer.ok() || answer.Is(ErrorCode::kExists))) {
-        self->chain_.OnStored(*record);
-        looks = self->LookForEach(scope, earlier);
-      }
-      co_return answer;
-    };
-    const Future<Status> creation = Start(scope, send());
+    const Future<Status> creation =
+        Start(scope, self->Send(name, std::move(bytes), lane, stored, once, scope, looks));
     Status owned = kOk;
     if (!wait && !check_after) owned = co_await self->Check(quick_lane, proof);
     // A reading that is late may have been made on time, and then held up with its answer.
@@ -156,6 +143,23 @@ class OwnedStore::Claim {
     Instant found_at = kLongAgo;
     std::optional<LogPosition> suspect;
   };
+
+  // Sends a create. As soon as that is answered, whether or not the id has been read beside it, it
+  // sets `stored` and starts the `looks` for earlier records.
+  Task<Status> Send(std::string name, Bytes bytes, Lane lane, Promise<Done> stored, bool once,
+                    TaskScope& scope, std::vector<Future<Status>>& looks) {
+    const std::optional<LogPosition> record = ParseRecordName(name);
+    const std::vector<LogPosition> earlier =
+        record ? chain_.OnSend(*record) : std::vector<LogPosition>();
+    const Status answer = co_await (once ? store_.CreateOnce(std::move(name), std::move(bytes))
+                                         : store_.Create(std::move(name), std::move(bytes), lane));
+    if (answer.ok()) stored.Set({});
+    if (record && (answer.ok() || answer.Is(ErrorCode::kExists))) {
+      chain_.OnStored(*record);
+      looks = LookForEach(scope, earlier);
+    }
+    co_return answer;
+  }
 
   Task<Status> CheckIsThere(std::string name, Lane lane) {
     const Result<Bytes> object = co_await store_.Get(name, {.lane = lane, .size = 1});

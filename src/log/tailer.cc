@@ -122,15 +122,7 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
   const bool far_behind = asks_peers && StoreHas({first.epoch, first.slot + kMaxReadAhead});
   TaskScope scope;
   const auto reads = StartReads(scope, far_behind);
-  // These are for the next poll. They go beside the reads, or a node that is near the end of a busy
-  // log would read too slowly ever to find it.
-  std::vector<Future<Done>> looks;
-  if (asks_peers && !StoreHas({first.epoch, first.slot + 2 * kMaxReadAhead})) {
-    // The further one spares a long replay most of its looks.
-    for (const int64_t polls : {2, 18}) {
-      looks.push_back(Start(scope, LookFor({first.epoch, first.slot + polls * kMaxReadAhead})));
-    }
-  }
+  const auto looks = asks_peers ? StartLooksAhead(scope) : std::vector<Future<Done>>();
   // If the caller gives up on this poll, the next must ask less of the link.
   const int64_t read_ahead = std::exchange(read_ahead_, 1);
 
@@ -157,6 +149,18 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
   for (const Future<Done>& look : looks) co_await look;
   read_ahead_ = NextReadAhead(read_ahead, bytes, Elapsed(asked_at, Now()));
   co_return Found::kMore;
+}
+
+// These are for the next poll. They go beside the reads, or a node that is near the end of a busy
+// log would read too slowly ever to find it.
+std::vector<Future<Done>> Tailer::StartLooksAhead(TaskScope& scope) {
+  std::vector<Future<Done>> looks;
+  if (StoreHas({next_.epoch, next_.slot + 2 * kMaxReadAhead})) return looks;
+  // The further one spares a long replay most of its looks.
+  for (const int64_t polls : {2, 18}) {
+    looks.push_back(Start(scope, LookFor({next_.epoch, next_.slot + polls * kMaxReadAhead})));
+  }
+  return looks;
 }
 
 std::vector<Promise<Result<Record>>> Tailer::StartReads(TaskScope& scope, bool far_behind) {

@@ -138,6 +138,7 @@ class Tailer {
   // Whether LookFor has found this record in the store, or a later one of its epoch.
   bool StoreHas(LogPosition position) const;
   Task<Done> LookFor(LogPosition position);
+  std::vector<Future<Done>> StartLooksAhead(TaskScope& scope);
   // For the records from the next on, in order.
   std::vector<Promise<Result<Record>>> StartReads(TaskScope& scope, bool far_behind);
   Task<> ReadInto(Promise<Result<Record>> read, LogPosition position, bool far_behind);
