@@ -40,3 +40,22 @@ The price is an operator if all three machines reboot and one disk is lost, or i
 ## Disks that do not last
 
 A ledger in memory or on an overlay is lost with its container, and three such losses need an operator. So such a node takes no seat, and a cluster of them behaves as one without deputies.
+
+## Answering ahead of clients
+
+A deputy's link is served by the `proofs` thread, which does nothing else on a follower. So a vouch never queues behind a client, even while the protocol's executor rides on a serving thread. It can still wait for a core.
+
+A thread cannot raise its own priority without a privilege. Linux 6.12 lets it ask for a short slice, which should wake it sooner. A thread that woke every 0.4 ms, beside eight busy ones on two cores of a loaded machine, showed no gain:
+
+| Delay of a wake-up in ms, three runs each | p90 | p99 |
+| --- | --- | --- |
+| As it is | 2.6, 1.3, 0.1 | 4.9, 5.7, 3.0 |
+| `sched_setattr` with a slice of 0.1 ms | 2.7, 1.6, 2.6 | 5.8, 4.1, 4.5 |
+
+So it was left out. The runs were noisy, and a quiet machine may say otherwise. To make the serving threads nicer was not tried: they would then yield to every other program too.
+
+## A panel's cost in a failover
+
+On MinIO a campaign closed the gate and only then asked for the dismissal, one request more in a row than without a panel. That order matters only to the 32 s wait. A candidate that has its promise before it claims, as it nearly always does, now closes the gate beside its other requests.
+
+It was found in an audit with deputies on an overloaded machine. A campaign took over 1.25 s under a flood of writes, a rival cut it short, and 207 requests were refused in a failover of 2.9 s. One request in about a dozen explains only a part of that.

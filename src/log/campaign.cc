@@ -116,7 +116,7 @@ Task<Status> Campaign::Seal() {
   const std::optional<Latches> latches = tailer_.last_latches();
   // Until then, its leader can confirm records beyond any end that is found (D3).
   const std::optional<Panel> panel = tailer_.last_panel();
-  if (panel && !PLANTED_BUG("earlier_panel_dismissed")) {
+  if (panel && panel->id != dismissed_ && !PLANTED_BUG("earlier_panel_dismissed")) {
     CO_RETURN_IF_ERROR(co_await CloseGate(end, latches));
     if (!co_await dismiss_(*panel)) co_return kOk;
   }

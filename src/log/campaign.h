@@ -34,6 +34,9 @@ class Campaign {
   Campaign(Store& store, ClusterId cluster, Roots& roots, Tailer& tailer, std::string name,
            std::string peer_address, Dismiss dismiss = {});
 
+  // A member of this panel has already promised, so the campaign need not stop for it.
+  void NoteDismissed(std::optional<PanelId> panel) { dismissed_ = panel; }
+
   // Call when the tailer has just found the end of the log. After a failure, or if the task is
   // cancelled, another call goes on from where this one stopped. If the tailer lacks latches, the
   // caller answers for that being the end.
@@ -80,6 +83,7 @@ class Campaign {
   const std::string name_;
   const std::string peer_address_;
   const Dismiss dismiss_;
+  std::optional<PanelId> dismissed_;
   const Epoch epoch_;
   Stage stage_ = Stage::kNew;
   std::optional<LogPosition> end_;  // The first position that no earlier leader can confirm.

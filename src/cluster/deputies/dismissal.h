@@ -18,6 +18,10 @@ class Dismissal {
   // next call. The first says whether a claim would be of use, and the second is Campaign::Dismiss.
   Task<bool> BeforeClaim(Panel panel);
   Task<bool> BehindClosedGate(Panel panel);
+  // The last panel that was asked about, if it has ended with no need for a wait.
+  std::optional<PanelId> dismissed() const {
+    return ended_ == Ended::kCertainly ? std::optional(panel_) : std::nullopt;
+  }
 
  private:
   Task<> AskAll(Panel panel);

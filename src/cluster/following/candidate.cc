@@ -127,6 +127,7 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
     campaign_.emplace(*storage_.store, storage_.cluster, node_.roots, tailer_, leader.name,
                       leader.peer_address,
                       std::bind_front(&Dismissal::BehindClosedGate, &dismissal_));
+    campaign_->NoteDismissed(dismissal_.dismissed());
   }
   Status done = kOk;
   if (campaign_) done = co_await GoOn(*campaign_);

@@ -8,13 +8,13 @@ struct StalledPickup : testing::TestWithParam<std::tuple<Fate, uint64_t>> {};
 
 TEST_P(StalledPickup, PrunesNothingUntilTheStoreIsBack) {
   const auto [fate, disk_bytes] = GetParam();
-  TestCluster cluster({.settings = {.retention = 1h, .checkpoint_interval = 1h, .deputies = 2},
-                       .node = {.disk_bytes = disk_bytes, .trust_clock = false}});
+  TestCluster cluster(
+      {.settings = {.retention = 1h, .checkpoint_interval = 1h, .deputies = 2},
+       .node = {.copies = {.announced_bytes = 0}, .disk_bytes = disk_bytes, .trust_clock = false}});
   cluster.RunFor(2s);
   for (int i = 0; i < 100; ++i) cluster.Put(Shipment(i), "v");
   TestNode& follower = cluster.follower();
   SimStore::Trap tables(cluster.store(), {StoreOp::kGet, "tables/"}, fate);
-  // Peers would supply the tables.
   Pause pause("pickup.warming", follower.name());
   const CheckpointId id = cluster.Checkpoint();
   pause.WaitUntilReached();
