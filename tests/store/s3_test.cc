@@ -460,6 +460,21 @@ TEST(S3, FullServerThatMayBeMinioNeverVouchesForOwnBytesButStillTellsOfOthers) {
   }
 }
 
+TEST(S3, AnEmpty200WithNoEtagIsNoAnswer) {
+  const Response dropped{.server = "", .headers = {{"x-amz-request-id", "1"}, {"x-amz-id-2", "2"}}};
+  Response written = dropped;
+  written.headers["etag"] = "\"1\"";
+  {
+    const MockS3 server(Script{dropped, written});
+    EXPECT_TRUE(Connect().Create("a", "bytes", Lane::kBulk).ok());
+    EXPECT_EQ(server.requests().size(), 2);
+  }
+  const MockS3 server(Script{dropped});
+  EXPECT_TRUE(Connect().Create("a", "bytes").Is(ErrorCode::kUnavailable));
+  EXPECT_TRUE(Connect().Get("a").Is(ErrorCode::kUnavailable));
+  EXPECT_NE(Connect().Look("a"), "present");
+}
+
 TEST(S3, StalledRequestIsOvertakenByASecondCopy) {
   const MockS3 server(Script{{Response::kStall}, {200, "bytes"}});
   const uint64_t retries = CounterTotal("store_retries");

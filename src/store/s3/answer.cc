@@ -101,6 +101,10 @@ ServerKind KindOf(const HttpResponse& http, const S3Settings& settings) {
 S3Answer S3Answer::Read(const S3Settings& settings, const S3Request& request,
                         Result<HttpResponse> response) {
   if (!response.ok()) return {.message = response.error().message};
+  // MinIO answers so, having done nothing, to the requests that it has frozen when it is stopped.
+  if (response->lacks_etag && !request.key.empty() && request.method != "DELETE") {
+    return {.message = "it answered 200 with no ETag, as MinIO does for a request that it drops"};
+  }
   S3Answer answer{.http = *std::move(response)};
   answer.server_kind = KindOf(answer.http, settings);
   // A key need not be allowed MinIO's own API, so its errors are no refusal of the key.

@@ -112,6 +112,9 @@ class Transfer {
       response.has_request_id = *Header("X-Amz-Request-Id") != 0;
       response.error_code = Header("X-Minio-Error-Code");
     }
+    if (status == 200 && response.body.empty()) {
+      response.lacks_etag = *Header("ETag") == 0 && *Header("X-Amz-Id-2") != 0;
+    }
     std::ignore = absl::SimpleAtoi(Header("X-Minio-Write-Quorum"), &response.unsettled_quorum);
     // Until MinIO has read its settings, it gives the quorums of its defaults.
     if (std::string_view(Header("X-Minio-Storage-Class-Defaults")) == "false") {

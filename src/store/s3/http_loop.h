@@ -40,6 +40,8 @@ struct HttpResponse {
   std::string modified;         // When the object was written.
   std::string server;           // Its name for itself, if it gives one.
   bool has_request_id = false;  // S3 servers give one, and a proxy's own answer has none.
+  // An empty 200 that has the server's own headers, as a proxy may not pass, but no ETag.
+  bool lacks_etag = false;
   std::string error_code;  // MinIO names its error in a header, for want of a body, after a HEAD.
   std::string expiration;  // When a lifecycle rule will delete the object, if one will.
   std::string region;      // The bucket's, which Amazon gives with a redirect.
