@@ -57,7 +57,7 @@ soak:
 
 test: all unit-check simulated-check large-simulation audit e2e-directory faults-directory models
 
-test-s3: e2e-s3 faults-s3 steady-pipelines audit-s3
+test-s3: e2e-s3 faults-s3 steady-pipelines audit-s3 audit-deputies
 
 sanitize: $(SANITIZERS:%=unit-%) simulated-asan $(SANITIZERS:%=e2e-%)
 
@@ -86,7 +86,7 @@ steady-pipelines: all packages-test
 # With so small a fan-out, followers relay even in a small cluster.
 AUDIT := tests/audit/run --seed $(SEED) --serve='--fan-out 2'
 
-audit: audit-checker audit-deputies
+audit: audit-checker
 
 audit-directory: all packages-test
 	rm -rf build/audit
@@ -96,7 +96,7 @@ audit-s3: all packages-test
 	$(AUDIT) --store minio
 
 audit-deputies: all packages-test
-	$(AUDIT) --deputies 2
+	$(AUDIT) --store minio --deputies 2
 
 # The checker's tests tamper with the record that the run leaves.
 audit-checker: audit-directory

@@ -54,6 +54,21 @@ A thread cannot raise its own priority without a privilege. Linux 6.12 lets it a
 
 So it was left out. The runs were noisy, and a quiet machine may say otherwise. To make the serving threads nicer was not tried: they would then yield to every other program too.
 
+## The default
+
+`varve init` gives a cluster two deputies on S3, and none in a directory. `up` and the benchmark follow it. A restore takes the setting from its backup.
+
+| Cluster | After every process is killed |
+| --- | --- |
+| One or two nodes, no cache directories, or caches in memory or in containers' layers | No panel was named, so any new node leads |
+| Three or more, on their old disks | One member's ledger speaks at once |
+| The same, after a reboot of all three members | 32 s |
+| The same, and the three disks are gone | `varve takeover` |
+
+A panel of one deputy for two nodes was not chosen. It would make their fresh reads quick, but the loss of only two disks would need an operator.
+
+Of the cluster tests on MinIO, three failed by the new default. Each killed all of three nodes and started one with an empty disk, which is the last row. They now run with deputies and without, and turn them off before that step.
+
 ## A panel's cost in a failover
 
 On MinIO a campaign closed the gate and only then asked for the dismissal, one request more in a row than without a panel. That order matters only to the 32 s wait. A candidate that has its promise before it claims, as it nearly always does, now closes the gate beside its other requests.

@@ -243,6 +243,7 @@ Status Complete(const CLI::App& command, BenchOptions& options) {
   if (!given("--document-share") && given("--documents") && scenario.documents == 0) {
     scenario.document_share = 0;
   }
+  if (!given("--deputies")) options.rig.deputies = DefaultDeputies(options.rig.store_url);
   scenario.reads_per_s *= options.rate_factor;
   scenario.writes_per_s *= options.rate_factor;
   scenario.store_round_trip += options.rig.store_delay;

@@ -90,7 +90,9 @@ Action DefineInit(CLI::App& command) {
                          "With --if-needed, make no cluster if a node has used this directory"))
       ->type_name("DIR");
   command.add_flag("--wait", options->wait, "Wait for a store that is down, as serve does");
-  return [options]() -> Status {
+  return [options, &command]() -> Status {
+    if (command.count("--deputies") == 0)
+      options->settings.deputies = DefaultDeputies(options->store.url);
     options->store.create_directory = options->may_make();
     options->store.may_be_unmounted = !options->may_make();
     const auto store = OpenStore(options->store);

@@ -102,7 +102,11 @@ CLI::Option* AddDeputiesOption(CLI::App& command, uint32_t& deputies) {
   return AddParsed(command, "--deputies", deputies,
                    "How many followers vouch for fresh reads in the store's place", ParseDeputies)
       ->type_name("N")
-      ->default_str("0");
+      ->default_str("2 on S3, or else 0");
+}
+
+uint32_t DefaultDeputies(std::string_view store_url) {
+  return store_url.starts_with("s3://") ? 2 : 0;
 }
 
 CLI::Option* AddPasswordOption(CLI::App& command, std::string& password) {

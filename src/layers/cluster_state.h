@@ -21,9 +21,9 @@ struct Settings {
   Duration retention = 10min;
   Duration checkpoint_interval = 30s;
   Duration lease = 1s;
-  // With deputies, fresh reads and commits wait for two trips between nodes, not for a look at the
-  // store. It is off because a takeover then needs one of them or an operator. Turn it on where the
-  // store is much further away than the other nodes are, as S3 is (journal/deputies.md).
+  // With deputies, fresh reads wait for two trips between nodes, not for a look at the store, and
+  // a takeover needs one of them or an operator. That pays only where the store is far away, so
+  // `varve init` gives a cluster some on S3, and none in a directory (journal/seats.md).
   uint32_t deputies = 0;
   OptionalFields optional_fields;
 };

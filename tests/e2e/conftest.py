@@ -119,9 +119,10 @@ def proxy(minio):
 
 @pytest.fixture
 def proxied_store(minio, proxy):
-    """The URL of a new cluster's store, which nodes reach through `proxy`."""
+    """The URL of a new cluster's store, which nodes reach through `proxy`. It has no deputies, so
+    that every fresh read passes the proxy."""
     url = f"{minio}/{uuid.uuid4().hex}"
-    varve("init", "--store", url)
+    varve("init", "--store", url, "--deputies", 0)
     return url
 
 

@@ -229,6 +229,15 @@ class Cluster:
     def follower(self):
         return self.followers()[0]
 
+    def set_deputies(self, count):
+        """Waits until the log names that many. With none, any new node may succeed them all."""
+        wait_until(lambda: self.leader().call("CONFIG", "SET", "deputies", count))
+
+        def named():
+            return [name for name in self.leader().info()["varve_deputies"].split(",") if name]
+
+        wait_until(lambda: len(named()) == count, f"{count} deputies")
+
     def checkpoint(self):
         """Publishes a checkpoint, waits until every running node adopts it, and gives its id."""
         published = self.leader().call("CHECKPOINT")

@@ -148,7 +148,7 @@ async def _drive(options: argparse.Namespace, recorder: Recorder) -> None:
             "--lease",
             options.lease,
         ),
-        *(["--deputies", str(options.deputies)] if options.deputies else []),
+        *("--deputies", str(options.deputies)),
     )
     cluster = Cluster(recorder, options.varve, url, options.out, nodes)
     nemesis = Nemesis(cluster, disk, minio, options.seed)

@@ -13,6 +13,7 @@ import pytest
 RUN = Path(__file__).with_name("run")
 # Only this build has the planted bugs.
 CHECK_BUILD = Path(__file__).resolve().parents[2] / "build/check/varve"
+ON_S3 = os.environ.get("VARVE_TEST_STORE") == "s3"
 
 
 def lacks(what):
@@ -21,15 +22,17 @@ def lacks(what):
 
 @pytest.fixture
 def command(tmp_path):
-    store = "minio" if os.environ.get("VARVE_TEST_STORE") == "s3" else "directory"
+    store = "minio" if ON_S3 else "directory"
     if store == "minio" and shutil.which("minio") is None:
         lacks("minio on PATH, from conda-forge's minio-server")
     seed = os.environ.get("VARVE_TEST_SEED", "1")
     return [RUN, "--store", store, "--seed", seed, "--out", tmp_path / "run"]
 
 
-def test_promises_hold_through_every_kind_of_fault(command):
-    assert subprocess.run(command, timeout=900).returncode == 0
+# A new cluster on S3 has two deputies, and an older one may have none.
+@pytest.mark.parametrize("deputies", ["0", "2"] if ON_S3 else ["0"])
+def test_promises_hold_through_every_kind_of_fault(command, deputies):
+    assert subprocess.run([*command, "--deputies", deputies], timeout=900).returncode == 0
 
 
 def test_a_read_that_trips_over_collection_is_caught(command):

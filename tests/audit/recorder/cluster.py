@@ -39,7 +39,7 @@ class Cluster:
             *("--retention", f"{self.settings.retention * 1000:.0f}ms"),
             *("--checkpoint-interval", f"{self.settings.checkpoint_interval * 1000:.0f}ms"),
             *("--lease", f"{self.settings.lease * 1000:.0f}ms"),
-            *(["--deputies", str(self.settings.deputies)] if self.settings.deputies else []),
+            *("--deputies", str(self.settings.deputies)),
         ).check_returncode()
 
     def make_node(self, name: str, store_url: str, *options: str) -> Node:

@@ -3,7 +3,9 @@
 import json
 import shutil
 import subprocess
+import tempfile
 import threading
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -44,7 +46,7 @@ def wait_for_value(node, value):
 
 
 def test_the_setting_decides_what_fresh_reads_wait_for(start_cluster):
-    cluster = start_cluster(lease=STEADY_LEASE)
+    cluster = start_cluster(lease=STEADY_LEASE, deputies=0)
     node = cluster.follower()
     assert node.client().config_get("deputies") == {"deputies": "0"}
     assert node.info()["varve_read_proof"] == "store"
@@ -243,6 +245,41 @@ def test_an_image_of_a_live_members_disk_allows_no_stale_read(
     finally:
         store_is_back.set()
     wait_for_value(panel.leader, b"new")
+
+
+def test_a_new_cluster_has_deputies_only_on_s3(start_cluster, minio, tmp_path):
+    for store, options, count in (
+        (tmp_path / "store", [], "0"),
+        (f"{minio}/{uuid.uuid4().hex}", [], "2"),
+        (f"{minio}/{uuid.uuid4().hex}", ["--deputies", 0], "0"),
+    ):
+        varve("init", "--store", store, *options)
+        varve("init", "--store", store, "--if-needed")
+        node = start_cluster(1, store=str(store)).nodes[0]
+        assert node.client().config_get("deputies") == {"deputies": count}
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_new_nodes_succeed_a_cluster_that_was_too_small_for_a_panel(start_cluster, nodes):
+    expect_new_disks_to_do(start_cluster(nodes, deputies=2))
+
+
+def test_new_nodes_succeed_nodes_whose_disks_could_not_last(start_cluster):
+    cluster = start_cluster(0, deputies=2)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        for index in range(3):
+            cluster.add_node(cache_dir=f"{memory}/{index}", cache_disk=0)
+        wait_until(lambda: "use a volume" in cluster.follower().log(), "a refusal to serve")
+        expect_new_disks_to_do(cluster)
+
+
+def expect_new_disks_to_do(cluster):
+    cluster.leader().call("SET", "k", "old")
+    for node in cluster.nodes:
+        node.pause()
+    for node in cluster.nodes:
+        node.kill()
+    assert cluster.add_node().call("GET", "k") == b"old"
 
 
 def test_a_cluster_without_deputies_needs_no_takeover(start_cluster):

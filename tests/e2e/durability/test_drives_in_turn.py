@@ -86,7 +86,7 @@ def pool(tmp_path):
                 MINIO_STORAGE_CLASS_OPTIMIZE="capacity",
             )
             stack.enter_context(server)
-            varve("init", "--store", STORE)
+            varve("init", "--store", STORE, "--deputies", 0)
             return drives
 
         yield start
@@ -146,9 +146,11 @@ def test_takeover_does_not_claim_to_end_a_log_that_is_not_upgraded(tmp_path):
     assert (result.returncode, "nothing was taken over" in result.stderr) == (2, True)
 
 
-def test_a_replaced_leader_does_not_lead_beside_its_successor(pool, start_cluster):
+@pytest.mark.parametrize("deputies", [0, 2])
+def test_a_replaced_leader_does_not_lead_beside_its_successor(pool, start_cluster, deputies):
     drives = pool(3, parity=1)
     cluster = start_cluster(3, store=STORE)
+    cluster.set_deputies(deputies)
     old = cluster.leader()
     old.pause()
     with drives.away(0):
@@ -161,6 +163,8 @@ def test_a_replaced_leader_does_not_lead_beside_its_successor(pool, start_cluste
             assert answer(old, "GET", "lock") is not None
             assert not isinstance(answer(old, "INSERT", "lock", "old"), int)
             time.sleep(0.5)
+    if deputies:
+        cluster.set_deputies(0)
     for node in cluster.nodes:
         node.kill()
     newcomer = cluster.add_node()
@@ -181,9 +185,11 @@ def test_what_a_successor_needs_is_healed_once_a_drive_is_back(pool, start_clust
     wait_until(lambda: len(needed(0)) >= 1 + 2 * ROUNDS + 1, "the start, the rounds and the gate")
 
 
-def test_no_write_is_lost_under_load_and_failovers(pool, start_cluster):
+@pytest.mark.parametrize("deputies", [0, 2])
+def test_no_write_is_lost_under_load_and_failovers(pool, start_cluster, deputies):
     drives = pool(3, parity=1)
     cluster = start_cluster(3, store=STORE)
+    cluster.set_deputies(deputies)
     wait_until(lambda: cluster.leader().call("CONFIG", "SET", "checkpoint-interval", "2s"))
     acknowledged, unseen, done = [], [], threading.Event()
 
@@ -209,6 +215,8 @@ def test_no_write_is_lost_under_load_and_failovers(pool, start_cluster):
     for worker in workers:
         worker.result()
     assert not unseen
+    if deputies:
+        cluster.set_deputies(0)
     for node in cluster.nodes:
         node.kill()
     newcomer = cluster.add_node()

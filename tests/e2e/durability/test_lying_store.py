@@ -101,8 +101,12 @@ def pair_claims(proxy):
     proxy.intercept = hold
 
 
-def test_failovers_lose_no_write_if_creates_replace(proxied_store, proxy, replaced, start_cluster):
+@pytest.mark.parametrize("deputies", [0, 2])
+def test_failovers_lose_no_write_if_creates_replace(
+    proxied_store, proxy, replaced, start_cluster, deputies
+):
     cluster = start_cluster(store=proxied_store)
+    cluster.set_deputies(deputies)
     with inserting(cluster.nodes) as acknowledged:
 
         def wait_for_writes():
@@ -123,6 +127,8 @@ def test_failovers_lose_no_write_if_creates_replace(proxied_store, proxy, replac
     keys, values = map(list, zip(*acknowledged, strict=True))
     for node in cluster.nodes:
         assert wait_until(lambda node=node: node.call("MGET", *keys)) == values
+    if deputies:
+        cluster.set_deputies(0)
     for node in cluster.nodes:
         node.kill()
     newcomer = cluster.add_node()

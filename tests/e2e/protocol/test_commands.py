@@ -225,7 +225,7 @@ def test_settings_change_for_the_whole_cluster(cluster, connect):
     assert other("CONFIG", "GET", "save") == []
     other("HELLO", 3)
     expected = {b"retention": b"90s", b"checkpoint-interval": b"250ms", b"lease": b"1s"}
-    expected[b"deputies"] = b"0"
+    expected[b"deputies"] = b"2" if cluster.store.startswith("s3://") else b"0"
     assert other("CONFIG", "GET", "*") == expected
 
 
