@@ -4,7 +4,7 @@ Ordinary trouble at the store became a longer outage of Varve's own. The figures
 
 ## Throttling
 
-With 10% of requests refused whatever their rate, 32 clients' uncached reads fell from 998 a second to 72. They now fall from 1,104 to 958.
+With 10% of requests refused whatever their rate, 32 clients' uncached reads fell from 998 a second to 72. They now keep 87%, 76%, 86%, 89% and 91% in five runs. In the second, the rate stayed as low when the refusals had ended.
 
 | Option | Outcome |
 | --- | --- |
@@ -28,7 +28,7 @@ and a busy log sends that many in a minute.
 ## A store that fails half of all requests
 
 Copies do not help here, and an unlucky leader stood still for a lease about once in ten seconds. A follower's knock then succeeded, and it stood. The election, in the same conditions, took 16 to 25 s and 4 or 5 epochs (two runs).
-Now a node that has itself lately had a request fail every attempt waits 5 s for the store's opinion. Its peers' opinion is as quick as before, so a dead leader is too. One run had no election, no error, and at most 0.5 s without `LATEST`.
+Now a node that has itself lately had a request fail every attempt waits 5 s for the store's opinion. Its peers' opinion is as quick as before, so a dead leader is too. Three runs, one with two deputies, had no election, no error, and at most 0.4 s without `LATEST` and 2.6 s without a write.
 The price is 4 s more to replace a leader that is cut off from a store which is also flaky. A store that is plainly down does not count, or every outage would leave that delay behind.
 
 | Rejected on paper | Why |
@@ -55,6 +55,7 @@ A locked record or mark stops the leader. It cannot be replaced either, since it
 | Leave the server before it stops | It gives no warning, and exits in 0.2 s. |
 | Elect a successor by other names | A successor must write a name that the leader reads at every commit. With several such names, the leader must read them all, and so may lock them all. And it must read the last mark, which may be locked. |
 | `force-unlock`, from MinIO's admin API | It drops every lock on a name, and takes no owner. So it can drop a live writer's, as when two nodes call it in turn, and MinIO's reads and writes of that name are then unordered. |
+| The operator freezes MinIO through its admin API a second before the stop, and unfreezes it after | Tried. It first showed [a false 200](bugs/frozen-minio-answers-200.md). With that fixed, writes stood for 1.3, 1.3, 1.5, 12, 14 and 14 s in six stops. We did not trace the long ones. It stalls all of MinIO's clients, and is no fix. |
 | Give each record and mark a second name, so that the leader goes on with no election | This could work, since read locks do not stop its looks. Readers must then prove the log's end by both names, so it needs a new format, a model, and one more read for each proof. Not built. |
 
 So no design that changes the leader can be quick, and the one that keeps it is unbuilt.
