@@ -50,6 +50,10 @@ they ran, beside the tunnel. Every request to the store pays for that twice, the
 A commit is four of those in a row, and four records fly at once, so the log moved at 26 records a second and writes queued for 0.5 s. `LATEST` took one look, since every write had `NOTAFTER`.
 So the cure is in how nodes coordinate: no store request for a read, fewer in a row for a commit, and more records at once.
 
+## With deputies, `MAXTS` and the wider log
+
+Those three changes do that. Do the refusals end on the same kind of machines, and what is waited for next?
+
 ## The question for one quiet machine
 
 With disk caches the reads' p99 is two to four times as long, and nobody had traced why. It shows only at the peak, with all 32 cores to the job.
