@@ -34,6 +34,7 @@ describes it as it is now.
 - [Where a write's time goes](a-writes-wait.md)
 - [How old roots are deleted safely](deleting-roots.md)
 - [Who sits on a panel](seats.md)
+- [The cheapest commit that the store allows](cheapest-commit.md)
 
 ## Clocks
 
@@ -153,3 +154,5 @@ describes it as it is now.
 - [What came of the leads](leads.md)
 - [A review of the later arguments that no fix can exist](review-of-later-proofs.md)
 - [Clients' records, checked after the last fix](record-after-the-last-fix.md)
+- [The tests that changed after 0.4.0](changed-tests-after-0.4.0.md)
+- [A review of the fixes of lost data and wrong answers in 0.5.0](review-of-the-loss-fixes.md)

@@ -69,6 +69,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An age was refused just after a change of leader](ages-wait-for-evidence.md) | fixed before its release | a new leader lists about a second of the log, where it listed one record; an age that the clocks leave in doubt gets `ERR` after 2.5 s |
 | [A store that rounds its dates up disputed every leader's clock](amazon-rounds-dates-up.md) | fixed before its release, but never run on Amazon S3 | on Amazon's S3, a slow clock can go unnoticed for 1 s more, and dates beside a crash are refused for 1 s longer |
 | [Any server that called itself `AmazonS3` was trusted as Amazon's](any-server-passes-for-amazon.md) | fixed | Amazon's S3 behind a proxy, or under a name of the operator's, needs `VARVE_S3_IS_AMAZON=yes`. |
+| [`upgrade` and a plain `takeover` made a second cluster of a copy](any-takeover-accepts-a-copy.md) | fixed, but for a store that 0.3.0 or earlier led last, which names no place | a store that has moved needs `takeover --store-has-moved` even where a plain `takeover` did before |
 | [`repin` raised a refusal after it had been applied](applied-repin-reported-refused.md) | fixed | none |
 | [The audit blamed a failover for a date that a later outage left unsettled](audit-blames-a-failover-for-an-outage.md) | fixed, in the audit | none |
 | [A backup that ended during a restore deleted what the restore needed](backup-during-restore.md) | fixed | none |
@@ -177,6 +178,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [On a slow MinIO, a new leader's first lease was half as long as it should be](first-lease-too-short-on-minio.md) | fixed | on a slow MinIO, a leader that dies just after its first record is waited for twice as long, which is as long as after any other record |
 | [On a slow store a new leader's first leases were over before they were confirmed](first-leases-too-short.md) | fixed | Around a lapse a record's lease is 6 to 9 times the quicker of the last two requests, where it was 5 times. A leader that dies just then is replaced that much later. With the default lease, stores under 0.1 s away are not affected. |
 | [A node that had just become ready refused the next write](first-write-after-readiness-refused.md) | fixed | one more reading of the clock each time that replies are sent |
+| [A store that failed half of all requests deposed a sound leader](flaky-store-deposes-a-sound-leader.md) | fixed | a leader that is cut off from a store which is also flaky is replaced after 5 s, and not after a lease |
 | [A cut-off follower that kept up with a busy log refused RECENT](follower-never-sees-the-tail.md) | fixed | a replay asks its peers for records one poll later. |
 | [A forked worker kept the Python client's abandoned write alive](fork-delivers-abandoned-write.md) | fixed | none |
 | [Parent and child took each other's pages of a scan](fork-in-scan-shares-socket.md) | fixed | none |
@@ -187,6 +189,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A machine that was frozen with its clock gave stale reads](frozen-clock-stale-reads.md) | fixed | without a host clock or `--trust-clock`, each `LATEST`, `RECENT` and age read waits for a shared round trip to the leader and the store, there are no lulls, and such reads wait while the store is stopped. Peers have one more message. |
 | [A thawed leader committed a write whose call had ended](frozen-leader-outlives-deadline.md) | fixed for a loss that the store's clock shows | unless the leader's clock counts freezes, a write with `NOTAFTER` waits for one more request to the store, and so do the writes behind it. Clients report an unknown outcome 3 s later. While the store's clock is over 1.5 s ahead of the cluster's, writes with nearer deadlines get `OVERLOADED`. |
 | [A leader whose clock stood still wrote no twin, and a late fence could replace its record](frozen-leader-writes-no-twin.md) | fixed | only on an S3 server that is or may be MinIO. Each record takes three requests for two, in the same two round trips. Each try to take over takes three more requests, beside its others, which can add one round trip. If another try has bid already, it takes six, and can add four. An ended epoch keeps its last bids for good, usually one of a single byte |
+| [A frozen MinIO that was stopped answered 200 to requests that it had dropped](frozen-minio-answers-200.md) | fixed, but open behind a proxy that drops `x-amz-id-2` | a proxy that passes `x-amz-id-2` must pass `ETag` too |
 | [With deputies, a thawed leader showed a write absent after its deadline](frozen-panel-outlives-a-deadline.md) | fixed | while a write with `NOTAFTER` is on its way to the store, fresh reads wait for the store despite deputies, unless the leader's clock counts freezes. In a stall they then end at once, not at the deadline. |
 | [A backup store that is over half full can refuse every later backup](full-backup-store-stays-full.md) | fixed | a backup that runs out of room copies its changes twice, and writes a root for each step. The first gigabyte of a backup or a restore has about five times as many tables. |
 | [A full or read-only cache disk at a node's first start stopped its service for good](full-cache-disk-stops-service.md) | fixed | none |
@@ -247,6 +250,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [One node with no room for clients stopped every import](import-stops-at-busy-node.md) | fixed | none |
 | [`import` stopped at plain rows that 0.3.0 read rightly](import-stops-at-plain-rows.md) | fixed. It came with the fixes for [a second table](import-takes-a-table-of-other-names.md) and [a second header](import-stores-words-as-keys.md). | a header with only a faint sign is stored as a row again, and so are its table's rows until one repeats a key |
 | [Ctrl-C made `import` store the half row of a dying writer](import-stores-half-a-row.md) | fixed. It came with [the wait after a signal](import-writes-after-it-has-exited.md), and was in no release. | a pipe whose last line has no line end takes 0.2 s longer |
+| [`import` took a title for the header if `--key` was in another case](import-takes-a-title-in-another-case.md) | fixed where the real header comes next and spells the name alike | with `--key id`, a file whose header has `ID`, and whose first row has a cell `ID`, needs `--header-line 1`, as it did with `--key ID` |
 | [A row of a failed import landed on a newer value](import-writes-after-it-has-exited.md) | fixed | an import that fails, or is stopped with a commit unanswered, exits up to about 9 s later, and more on a narrow link |
 | [An incremental backup asked for more than a node's buffers hold](incremental-backup-never-fits.md) | fixed | none |
 | [`init --if-needed` passed a restore that had not finished](init-passes-unfinished-restore.md) | fixed | none |
@@ -575,6 +579,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [An upgrade ended the old log before records that MinIO's absent drives hid](upgrade-misses-hidden-records.md) | fixed for drives that MinIO reports away | while a drive is away, no log of 0.2.0 or earlier is upgraded, and no node of this release succeeds a leader of 0.3.0 |
 | [An upgrade from 0.2.0 loses the last records if MinIO misses them meanwhile](upgrade-misses-the-end-of-an-old-log.md) | fixed where MinIO reports a fault of its drives, and open where it gives no sign | none |
 | [The upgrade broke a live pin in a store that 0.2.0 had made](upgrade-refuses-pinned-past.md) | fixed | none |
+| [`upgrade --through` took a time in seconds as proof](upgrade-takes-seconds-for-proof.md) | fixed | none |
 | [An upgrade lost the last writes, if MinIO hid them and reported no drive away](upgrade-trusts-a-late-report.md) | fixed. On such a store a node refuses an old log, and `varve upgrade --through TS` needs the log to reach that timestamp (Old releases). `tests/e2e/durability/test_offline_upgrade.py` has the tests. What follows is the first fix, which is deleted. | on a MinIO with several drives, 2.3 s more to close a log of 0.2.0 or earlier, or to succeed 0.3.0, even after its handover or in a store that it only made. Both wait while a drive keeps failing. |
 | [One kind of step that did not fit kept all others from freeing a full store](urgent-merges-keep-store-full.md) | fixed | a full store can have more than 16 runs |
 | [A drive of MinIO that was away for a moment stopped a node's service for good](vanished-drive-stops-service.md) | fixed | one more get for each trial |
