@@ -8,7 +8,7 @@ The machine was very busy, so no time was judged. The reviewer wrote the fixes b
 | Scene | Result | State |
 | --- | --- | --- |
 | `upgrade`, `takeover --store-is-whole`, or a plain `takeover` with deputies, on a copy | The copy led. Its backup job took the backup store, and the real cluster was refused. | [Fixed](bugs/any-takeover-accepts-a-copy.md) |
-| A copy of the files at the same path, in a second container of the same name | Both clusters inserted one key, and the copy took the backup store. The two addresses are equal, and a copy must differ in address and birth. | Open |
+| A copy of the files at the same path, in a second container of the same name | Both clusters inserted one key, and the copy took the backup store. | [Fixed](bugs/copy-at-the-same-address-forks.md) |
 | `upgrade --through` with seconds, 0 or -1 | Taken as proof | [Fixed](bugs/upgrade-takes-seconds-for-proof.md) |
 | A CSV title that names the key column, with as many cells as the table | Rows were stored under the wrong column, with exit code 0. Release 0.4.0 stopped at all four such files. | [One form is fixed](bugs/import-takes-a-title-in-another-case.md) |
 | A roll from 0.4.0, which took a false Amazon for the real one | The refusal blamed 0.3.0, and did not name this case. | Reworded |

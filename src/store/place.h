@@ -8,14 +8,13 @@
 namespace varve {
 
 // What tells a store from a copy of its objects (O5). Nodes may reach one store by different
-// addresses, and its objects may be put back where they were, so a copy differs in both hashes.
+// addresses, and two stores by the same one, as in containers of one name. So only birth counts.
 struct StorePlace {
-  bool IsApartFrom(const StorePlace& other) const {
-    return address != other.address && birth != other.birth;
-  }
+  bool IsApartFrom(const StorePlace& other) const { return birth != other.birth; }
 
-  uint64_t address = 0;  // Of the machine and the path, or of the server and the key.
-  uint64_t birth = 0;    // Of one object's inode, or of its key and date.
+  // Of the machine and the path, or of the server and the key. Only release 0.4.0 compares it.
+  uint64_t address = 0;
+  uint64_t birth = 0;  // Of one object's inode, or of its key and date.
 };
 
 // The machine that has a store on a disk of its own, which no other can share. An image of that

@@ -140,8 +140,8 @@ void Follower::RefuseOtherStore() {
       ErrorCode::kInvalid,
       "the last leader, at {}, uses another store, and one of the two is a copy. Give all nodes "
       "the same --store. To clone a cluster, use `varve backup` and `varve restore`. If you have "
-      "moved the store or renamed its machine, and no node will use another copy again, run "
-      "`varve takeover --store-has-moved` on this one",
+      "moved the store, put it back or renamed its machine, and no node will use another copy "
+      "again, run `varve takeover --store-has-moved` on this one",
       view.leadership->peer_address));
 }
 

@@ -157,6 +157,18 @@ def test_no_tool_accepts_a_copy_unless_told_of_a_move(start_cluster, store, tmp_
     expect_exit(cluster.add_node(wait=False, store=copy), "uses another store")
 
 
+def test_node_on_a_copy_at_the_same_address_does_not_lead(start_cluster, store, tmp_path):
+    """As in a second container of the same name, whose volume is mounted at the same path."""
+    cluster = start_cluster(nodes=1, store=store)
+    cluster.leader().call("SET", "k", "real")
+    cluster.leader().stop()
+    shutil.copytree(store.rename(tmp_path / "original"), store)
+    staging = cluster.add_node(wait=False)
+    expect_exit(staging, "--store-has-moved")
+    assert "claimed" not in staging.log()
+    assert start_cluster(1, store=tmp_path / "original").leader().call("GET", "k") == b"real"
+
+
 def test_node_on_a_copy_under_another_prefix_does_not_lead(start_cluster, tmp_path):
     bucket = tmp_path / "data" / BUCKET
     bucket.mkdir(parents=True)

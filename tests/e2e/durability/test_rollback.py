@@ -66,6 +66,7 @@ def test_a_note_shows_it_after_another_node_has_checkpointed(start_cluster, stor
     noted = int((node.cache_dir / "confirmed").read_bytes()[-16:], 16)
     shutil.rmtree(store)
     (tmp_path / "snapshot").rename(store)
+    varve("takeover", "--store", store, "--store-has-moved")
 
     cluster = start_cluster(nodes=1, store=store)
     for _ in range(noted):
