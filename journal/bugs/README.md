@@ -107,6 +107,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A leader deleted a store that was nested under its complaints](complaints-delete-nested-store.md) | fixed | none |
 | [CONFIG SET of several pairs could apply in part](config-set-half-applied.md) | fixed | the peer protocol's command for settings holds a list |
 | [A write that was confirmed just after a freeze was dated from before it](confirmed-at-a-thaw.md) | fixed | if a leader dies within a second of a leap of its wall clock, dates are refused from its last second's writes to the next leader's start |
+| [A copy at the original's address became a second cluster](copy-at-the-same-address-forks.md) | fixed | a store that is put back from a copy of its objects, or copied to a new volume at the same path, needs one `varve takeover --store-has-moved` |
 | [A node on a copy of the store joined the original cluster](copy-of-store-joins-cluster.md) | fixed, but for an image of a disk. The other copies that are listed below were refused later. | peer protocol 5; a node's first link to a leader costs one record and one get; a node that lags behind a fence is no member until it has read it; a disk that moves to another machine after a crash needs `takeover --store-has-moved` |
 | [A backup store took a copy of the cluster's store for the cluster](copy-of-store-taken-by-backup-store.md) | fixed | The cluster's state grows by up to 600 bytes, and `INFO` by one field. After 32 changes of leader since its last backup, a cluster needs `--not-a-copy` once. So does one whose last backup recorded no leader, is below the horizon, and has had its newest row changed. |
 | [A node that had read a slot's loser said `CORRUPT` of a sound log](corrupt-after-a-slots-loser.md) | fixed | A node that finds a confirmed slot empty first reads its unconfirmed records again, at two gets each. |
