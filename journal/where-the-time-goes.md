@@ -54,6 +54,31 @@ So the cure is in how nodes coordinate: no store request for a read, fewer in a 
 
 Those three changes do that. Do the refusals end on the same kind of machines, and what is waited for next?
 
+One run of 0bfd7546 with default settings, set up as above, but for four minutes, so that the store's disk would last. These were other machines, and slower: the floor had 8.0 and 62, and the host took 1.6 cores of the
+worst driver's 3. So the run is void, and is no fair pair with the first. No answer of 56.5 million was wrong. **619,000 requests failed, 5.5% of writes among them.** The lead stayed put, and two panels were named in all.
+
+| Phase | The limit | Half | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Loading, by driver | 44 s | 436 s | 443 s | 443 s | No tail |
+| The peak: each node's read p99 | 62 | 496 | Failed | Failed | A slower machine. The last lost 41% of its time to its host, and had 42% of all failures. The next had a disk that stalled for over 0.5 s, as five others did. |
+
+| Request | The limit for the p50 | p50 | p99 | Times the limit |
+| --- | --- | --- | --- | --- |
+| A read of the past | 8.0 | 23 | 3,867 | 2.8 |
+| `LATEST` | 12 | 73 | 6,488 | 6.1 |
+| A write | 23 | 438 | Failed | 19 |
+
+| Machine | Computing | Kernel, mostly sending | Waiting for the disk | Taken by the host | Idle |
+| --- | --- | --- | --- | --- | --- |
+| The leader | 28% | 47% | 0% | 9% | 16% |
+| The mean follower | 20% | 46% | 1% | 12% | 21% |
+| The store | 30% | 25% | 4% | 17% | 23% |
+
+**The refusals fell fivefold, and reads gained nothing.** In one look at three followers, a round trip to a peer took 8 ms, and to a client or the store 17 to 21, against 2 when idle. Each node sent 63 MB/s through its tunnel, and 30 of that was tables and documents for its peers.
+The leader's threads still waited for a core two to four times as long as they ran. So over half of the vouches were late, 809 a second, and each sent a look to the store after all. A create of the log took 67 ms.
+
+What stands in the way, in order: the peers' copies of tables and documents, which fill the tunnels that proofs must cross; the leader's own clients, which take 0.59 of a core ahead of its log; and one slow machine, whose clients have nowhere else to go.
+
 ## The question for one quiet machine
 
 With disk caches the reads' p99 is two to four times as long, and nobody had traced why. It shows only at the peak, with all 32 cores to the job.
