@@ -68,3 +68,47 @@ Two scenarios of elections failed, though no step of an election had changed.
 - A poll that was overtaken by a push went on to look into a second, stale miss. It now stops.
 
 A follower's first poll after a push also asks for all the records that the leader had unconfirmed, where it took three polls to get there.
+
+## Results
+
+Four nodes with two deputies ran a tenth of the peak for 12 s, on eight cores with their store and the generator: `varve bench harrowgate --nodes 4 --rows 50000 --documents 200 --rate 0.1 --deputies 2 --cache-disk 1GiB`.
+Writes carried `MAXTS`. The far store was `blob_server --delay-ms 25 --tail 4`. The builds ran in turn, and each cell has every run. **The host withheld 0.5 to 3.7 cores on average, so trust the counts more than the waits.** No request failed, and no answer was wrong.
+
+| | Before, 6fc77b8b | After, 56ee93bf | Target |
+| --- | --- | --- | --- |
+| Far, with latches: a write's p50, ms | 156, 152, 125 | 126, 116, 122 | 100, missed |
+| Its p99 | 291, 260, 221 | 238, 199, 211 | |
+| All nodes' requests a second | 525, 481, 465 | 471, 451, 455 | 400, missed |
+| Far, on Amazon's path: p50 | 143, 129, 111 | 100, 92, 95 | 65, missed |
+| Its p99 | 266, 221, 209 | 174, 170, 176 | |
+| Requests a second | 481, 475, 429 | 417, 404, 405 | 400, missed |
+| MinIO on the same cores: p50 | 90, 79, 37 | 33, 23, 33 | 12, missed |
+| Requests a second | 932, 1,008, 1,846 | 875, 1,074, 822 | |
+| Far: from a kill of an idle leader to the next write, the median of four | 1,140, 1,270, 970 | 1,075, 967, 1,068 | 600, missed |
+| `PUT`s a second, of 100,000 offered for 8 s to three nodes on a 30 ms store | 33,000 | 96,000, 68,000 | 100,000, missed |
+
+In the other runs of the last row, the generator began before its nodes listened. Records of 2 MiB gave 90,000 and 95,000, so their size is not what limits it now. What does was not traced.
+
+About 40 of those requests a second build the reserve, and 60 are for documents.
+
+### Each change by itself
+
+These are the new build with one change undone. They ran beside other runs, on the same busy host.
+
+| Undone | A write's p50, ms | Requests a second |
+| --- | --- | --- |
+| None | 126, 116, 122 | 471, 451, 455 |
+| The claim beside the mark | 170, 137, 128 | 541, 459, 474 |
+| Going on behind a slow record | 164, 130, 133 | 543, 457, 460 |
+| Sixteen in flight | 130, 143, 122 | 451, 446, 411 |
+| The spacing | 170, 129, 122 | 565, 524, 557 |
+| The spacing, on MinIO | 45, 79, 41 | 1,696, 1,105, 1,910 |
+
+In one pair of runs on a busier machine, looking before the id is read took Amazon's path from 105 ms to 89. Sparing blobs the look at the log saved 45 requests a second.
+
+### What is left
+
+A failover with latches is about 30 requests in a row, by reading: 4 to find the end, 14 to claim, prove and win a round, 3 for the first record, 6 for a follower to find it and prove its store, and 3 for the write. At a mean of 30 ms,
+600 ms allows 20. That needs another election, with latches and a round prepared before the leader dies.
+
+Reusing libcurl's handles was not tried.
