@@ -12,6 +12,12 @@ The question for each: is it as strict as before, or does it follow a change of 
 | `LeaderEndsAfterAStall` | After every power cut, the date that must be served moved to as much as 3.6 s after the next leader's start. Dates in doubt end at that start. | The old date if the confirmation was logged. Otherwise the start itself, if the clocks are right. With clocks 0.1 s or more off, even 0.6 s later is refused, so those cases keep the later date. |
 | `RestartedNode.DoesNotTakeTheLastRecordBeforeAFailoverForNow` | It failed, and was made to wait for the confirmation before the kill. The failure was the new rule F9 at work, but the kill straight after a write was no longer tried. | Both run. After the immediate kill, the age may leave out that write and nothing earlier. |
 
+## Still looser
+
+| Test | What is lost |
+| --- | --- |
+| `audit-deputies` moved from a directory to MinIO, where deputies are now the default. | No audit or fault run has deputies on a directory, so they never meet a mount that turns read-only. `tests/audit/run --deputies 2` still does that. It was not run for this review. |
+
 ## Weaker, as decided
 
 | Change | Why it stands |
@@ -36,3 +42,7 @@ The question for each: is it as strict as before, or does it follow a change of 
 | The fault run and the audit allow `LATE`, and `OVERLOADED` for a deadline that "may have passed". | Only for writes with deadlines, which neither sent before. Any fault in the last 75 or 90 s excuses the second, so only the simulator really judges it. |
 | The simulator's seeds that once failed are still run. | With new random streams they take other courses, so they are now just more seeds. |
 | Upgrades are tested against a build of 0.4.0, not a mock. | Stricter. They skip without that build, but not in CI. |
+| `proxied_store` and the pool of drives make clusters with no deputies. | That is what they had. Three of their tests now run with two as well, and turn them off before killing every node. The other tests of a stalled or lying store meet the new default only if they ask for it. |
+| `Overload` keeps four records in flight, where the default is now 16. | It needs a log of about 700 rows a second. In a trial with 16 records of 3,600 bytes, all ten tests passed. With records of 2,700 bytes the log took 600 rows a second, and two failed; with 2,048 it took 400, and six did. |
+| The simulator's new check against `LATEST` was narrowed, after a seed failed it, to commits that write a row. | No read can tell whether it includes any other commit. |
+| A test of a rollback runs `takeover --store-has-moved` on the snapshot that it puts back. | The snapshot is a copy, which is now told apart at the same path too. The assertions are the same. |
