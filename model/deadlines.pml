@@ -9,6 +9,7 @@
 
 mtype = {
   W8_ASKS_THE_TIME, F13_FROM_ARRIVAL, F13_STORE_DATES_READS, F13_OVERDUE_HOLDS_READS,
+  F13_HELD_SINCE_ARRIVAL,
   F13_LATE_SLOT, F13_UNDATED_SLOT, M1_DEPUTYS_CLOCK, M2_TIMESTAMP,
   VOUCH_PASSES_WRITE, LANDS_AFTER_DEADLINE
 };
@@ -75,10 +76,12 @@ active proctype Write() {
 #define IS_OUT (write == JUDGED || write == ARRIVED && !LACKS(F13_FROM_ARRIVAL))
 
 active proctype Read() {
-  bool answer, settled, in_slot, dated;
+  bool answer, settled, in_slot, dated, passes;
   settled = SETTLED;
   in_slot = write == APPLIED; /* The question arrives, and takes the newest confirmed slot. */
   d_step {                    /* The look begins. */
+    /* An overdue write holds up only the looks that began after it came. */
+    passes = write == SENT || write == ARRIVED && LACKS(F13_HELD_SINCE_ARRIVAL);
     dated = STRICT && IS_OUT && !LACKS(F13_STORE_DATES_READS);
     when(!dated && write == APPLIED && !LACKS(F13_UNDATED_SLOT), in_slot = true)
   }
@@ -89,7 +92,7 @@ active proctype Read() {
   d_step {
     when(write == APPLIED && leader_knows && !LACKS(F13_LATE_SLOT), in_slot = true);
     /* Otherwise the read waits for a later look. */
-    when(write != JUDGED || !leader_knows || LACKS(F13_OVERDUE_HOLDS_READS),
+    when(write != JUDGED || !leader_knows || passes || LACKS(F13_OVERDUE_HOLDS_READS),
          lacked = settled && !in_slot;
          reach(VOUCH_PASSES_WRITE, write == JUDGED && !dated))
   }

@@ -44,14 +44,14 @@ void Admission::AddUndated(Proposal proposal, Witness witness) {
 void Admission::Enter(std::deque<Entry>& queue, Proposal proposal, Witness witness) {
   bytes_ += proposal.bytes();
   not_afters_ += DeadlineOf(proposal.command).needs_store() ? 1 : 0;
-  Entry& entry = queue.emplace_back(Entry{std::move(proposal)});
+  Entry& entry = queue.emplace_back(Entry{{std::move(proposal), Now()}});
   if (witness == Witness::kNone) return;
   TimeCheck& check = witness == Witness::kStore ? by_store_ : by_deputies_;
   entry.check = &check;
   entry.ticket = check.Want();
 }
 
-std::optional<Proposal> Admission::NextDated(ClusterTime now) {
+std::optional<Admission::Arrival> Admission::NextDated(ClusterTime now) {
   if (undated_.empty()) return std::nullopt;
   const Entry& first = undated_.front();
   if (!first.is_dated() && first.proposal.steady_deadline >= now.steady()) return std::nullopt;
@@ -64,7 +64,7 @@ Task<Status> Admission::AskStore() {
   co_return kOk;
 }
 
-std::optional<Proposal> Admission::Next(const View& view, ClusterTime now) {
+std::optional<Admission::Arrival> Admission::Next(const View& view, ClusterTime now) {
   for (Expire(now); !queue_.empty() && queue_.front().is_dated(); Expire(now)) {
     Proposal& first = queue_.front().proposal;
     const Connection connection(first.id.origin, first.session);
@@ -74,7 +74,7 @@ std::optional<Proposal> Admission::Next(const View& view, ClusterTime now) {
     const Timestamp deadline =
         std::clamp(first.steady_deadline, now.steady() - 1h, now.steady() + 1h);
     const Instant overdue_at = Now() + (deadline - now.steady()) + 1us;
-    parked_[connection].push_back(std::move(first));
+    parked_[connection].push_back(std::move(queue_.front()));
     queue_.pop_front();
     if (!parked) tasks_.Spawn(LookAgain(connection, overdue_at));
   }
@@ -85,7 +85,7 @@ void Admission::Expire(ClusterTime now) {
   while (!queue_.empty() && queue_.front().proposal.steady_deadline < now.steady()) {
     REACHED("admission.deadline_passed");
     handlers_.refuse(
-        TakeFront(queue_).id,
+        TakeFront(queue_).proposal.id,
         {ErrorCode::kOverloaded,
          "the leader could not take the write in time; nothing was applied. Send it again later"});
   }
@@ -94,10 +94,10 @@ void Admission::Expire(ClusterTime now) {
 Task<> Admission::LookAgain(Connection connection, Instant overdue_at) {
   REACHED("admission.looked_again");
   co_await Yield();
-  std::deque<Proposal>& parked = parked_[connection];
+  std::deque<Entry>& parked = parked_[connection];
   // Elements of a deque stay in place while more are added behind them.
   for (size_t i = 0; i < parked.size();) {
-    Proposal& proposal = parked[i];
+    Proposal& proposal = parked[i].proposal;
     const Status found = co_await RenewEvidence(proposal, overdue_at);
     if (found.ok()) {
       ++i;
@@ -109,7 +109,7 @@ Task<> Admission::LookAgain(Connection connection, Instant overdue_at) {
       parked.erase(parked.begin() + static_cast<ptrdiff_t>(i));
     }
   }
-  for (; !parked.empty(); parked.pop_back()) queue_.push_front({std::move(parked.back())});
+  for (; !parked.empty(); parked.pop_back()) queue_.push_front(std::move(parked.back()));
   parked_.erase(connection);
   handlers_.on_ready();
 }
@@ -149,11 +149,11 @@ Task<Result<Evidence>> Admission::LookUp(const Commit& commit) {
   co_return co_await Gather(views_.Load(), commit);
 }
 
-Proposal Admission::TakeFront(std::deque<Entry>& queue) {
-  Proposal proposal = std::move(queue.front().proposal);
+Admission::Arrival Admission::TakeFront(std::deque<Entry>& queue) {
+  Arrival arrival{std::move(queue.front().proposal), queue.front().at};
   queue.pop_front();
-  OnLeave(proposal);
-  return proposal;
+  OnLeave(arrival.proposal);
+  return arrival;
 }
 
 void Admission::OnLeave(const Proposal& proposal) {

@@ -31,6 +31,11 @@ class Admission {
   // Who must be asked the time between a command's arrival and its verdict (W8, M1).
   enum class Witness : uint8_t { kNone, kStore, kDeputies };
 
+  struct Arrival {
+    Proposal proposal;
+    Instant at;
+  };
+
   Admission(Store& store, const ViewCell& views, size_t limit_bytes, Handlers handlers);
 
   // The commit, and those behind it, wait for the witness.
@@ -38,10 +43,10 @@ class Admission {
   // For a command other than a commit. It waits for the witness, but behind no commit.
   void AddUndated(Proposal proposal, Witness witness);
   // The next of those that has its date, or has run out of time.
-  std::optional<Proposal> NextDated(ClusterTime now);
+  std::optional<Arrival> NextDated(ClusterTime now);
 
   // The next commit that the judge CanDecide in `view`, if any.
-  std::optional<Proposal> Next(const View& view, ClusterTime now);
+  std::optional<Arrival> Next(const View& view, ClusterTime now);
 
   // Refuses the commits at the front whose deadline has passed (W4).
   void Expire(ClusterTime now);
@@ -53,10 +58,9 @@ class Admission {
  private:
   using Connection = std::pair<uint64_t, uint64_t>;
 
-  struct Entry {
+  struct Entry : Arrival {
     bool is_dated() const { return check == nullptr || check->IsAnswered(ticket); }
 
-    Proposal proposal;
     const TimeCheck* check = nullptr;
     uint64_t ticket = 0;
   };
@@ -67,7 +71,7 @@ class Admission {
   Task<> LookAgain(Connection connection, Instant overdue_at);
   Task<Status> RenewEvidence(Proposal& proposal, Instant overdue_at);
   Task<Result<Evidence>> LookUp(const Commit& commit);
-  Proposal TakeFront(std::deque<Entry>& queue);
+  Arrival TakeFront(std::deque<Entry>& queue);
   void OnLeave(const Proposal& proposal);
   Task<Status> AskStore();
 
@@ -80,7 +84,7 @@ class Admission {
   size_t lookup_bytes_ = 0;
   std::deque<Entry> queue_;
   // Commits set aside for a lookup. They come before any of the same connection in `queue_`.
-  std::map<Connection, std::deque<Proposal>> parked_;
+  std::map<Connection, std::deque<Entry>> parked_;
   std::deque<Entry> undated_;
   TimeCheck by_store_;
   TimeCheck by_deputies_;

@@ -145,7 +145,7 @@ void Sequencer::Propose(Proposal proposal) {
   } else if (witness != Admission::Witness::kNone) {
     admission_.AddUndated(std::move(proposal), witness);
   } else {
-    AddVerdict(DecideOther(proposal));
+    AddVerdict(DecideOther(proposal, Now()));
   }
   Wake();
 }
@@ -179,20 +179,20 @@ void Sequencer::OnLayersChanged() {
   Wake();
 }
 
-Verdict Sequencer::DecideOther(const Proposal& proposal) {
+Verdict Sequencer::DecideOther(const Proposal& proposal, Instant arrived) {
   if (proposal.steady_deadline < clock_.Read().steady()) {
     return {.id = proposal.id,
             .refusal = Error{
                 ErrorCode::kOverloaded,
                 "the command reached the leader too late; nothing was applied. Send it again"}};
   }
-  const Result<Receipt> receipt = Administer(proposal.command);
+  const Result<Receipt> receipt = Administer(proposal.command, arrived);
   if (!receipt.ok()) return {.id = proposal.id, .refusal = receipt.error()};
   return {.id = proposal.id, .receipt = *receipt};
 }
 
-Result<Receipt> Sequencer::Administer(const Command& command) {
-  RETURN_IF_ERROR(WatchDeadline(command));
+Result<Receipt> Sequencer::Administer(const Command& command, Instant arrived) {
+  RETURN_IF_ERROR(WatchDeadline(command, arrived));
   const ClusterTime now = clock_.Next();
   RETURN_IF_ERROR(CheckDeadline(command, now.ts));
   Administration::Outcome outcome = administration_.Decide(command, now);
@@ -206,8 +206,8 @@ Instant Sequencer::Admit() {
   if (successor_ || admission_.empty()) return Instant::max();
   const ViewPtr view = views_.Load();
   const ClusterTime now = clock_.Read();
-  while (const std::optional<Proposal> other = admission_.NextDated(now)) {
-    AddVerdict(DecideOther(*other));
+  while (const auto other = admission_.NextDated(now)) {
+    AddVerdict(DecideOther(other->proposal, other->at));
     if (successor_) return Instant::max();
   }
   admission_.Expire(now);
@@ -220,22 +220,22 @@ Instant Sequencer::Admit() {
   if (Now() < throttle_.open_at()) return throttle_.open_at();
   const size_t bytes_before = batches_.open_bytes();
   while (batches_.has_room()) {
-    std::optional<Proposal> proposal = admission_.Next(*view, now);
-    if (!proposal) break;
-    AddVerdict(Decide(*std::move(proposal), *view));
+    std::optional<Admission::Arrival> next = admission_.Next(*view, now);
+    if (!next) break;
+    AddVerdict(Decide(std::move(next->proposal), next->at, *view));
   }
   throttle_.Charge(batches_.open_bytes() - bytes_before, *view, now.ts);
   return Instant::max();
 }
 
-Verdict Sequencer::Decide(Proposal proposal, const View& view) {
-  if (const Status watched = WatchDeadline(proposal.command); !watched.ok()) {
+Verdict Sequencer::Decide(Proposal proposal, Instant arrived, const View& view) {
+  if (const Status watched = WatchDeadline(proposal.command, arrived); !watched.ok()) {
     return {.id = proposal.id, .refusal = watched.error()};
   }
   return judge_.Decide(std::move(proposal), clock_.Next().ts, view, state_);
 }
 
-Status Sequencer::WatchDeadline(const Command& command) {
+Status Sequencer::WatchDeadline(const Command& command, Instant arrived) {
   const auto [not_after, kind] = DeadlineOf(command);
   if (!not_after) return kOk;
   const Timestamp now = clock_.Read().ts;
@@ -251,12 +251,13 @@ Status Sequencer::WatchDeadline(const Command& command) {
                      lost / 1ms, KeywordOf(kind));
   }
   // Before the write has its timestamp, since this thread may be held up at any point.
-  if (const auto [first, is_new] = open_deadlines_.try_emplace(kind, deadline);
-      is_new || deadline < first->second) {
-    first->second = deadline;
+  if (const auto [first, is_new] = open_deadlines_.try_emplace(kind, deadline, arrived);
+      is_new || deadline < first->second.first || arrived < first->second.second) {
+    first->second = {deadline, arrived};
     // A client may name any deadline, and a far one would overflow an Instant.
     const Instant read_at = Now();
-    handlers_.on_deadline(now, read_at + (std::min(deadline, now + 24h) - clock_.Read().ts), kind);
+    handlers_.on_deadline(now, arrived,
+                          read_at + (std::min(deadline, now + 24h) - clock_.Read().ts), kind);
   }
   return kOk;
 }

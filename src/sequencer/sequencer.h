@@ -45,9 +45,10 @@ class Sequencer {
     std::function<Task<Status>()> ask_deputies;
     // Says whether any write with a NOTAFTER has arrived, and is not yet judged.
     std::function<void(bool)> on_not_afters_wait;
-    // A write is about to get a timestamp above `after`, and its deadline passes at `due`. Not
-    // called if an earlier write of the batch has that kind of deadline, and is due as soon.
-    std::function<void(Timestamp after, Instant due, DeadlineKind)> on_deadline;
+    // A write that `arrived` then is about to get a timestamp above `after`, and its deadline
+    // passes at `due`. Not called if the batch has such a write already that came, and is due, as
+    // soon.
+    std::function<void(Timestamp after, Instant arrived, Instant due, DeadlineKind)> on_deadline;
   };
 
   // The newest View must have applied the start just before `first`. `pace` is what the election
@@ -87,14 +88,14 @@ class Sequencer {
   void Wake() { wake_.Notify(); }
   Admission::Witness WitnessFor(Deadline deadline) const;
   // Decides a command of pins, settings, checkpoints or the lead. These wait behind no commit.
-  Verdict DecideOther(const Proposal& proposal);
-  Result<Receipt> Administer(const Command& command);
+  Verdict DecideOther(const Proposal& proposal, Instant arrived);
+  Result<Receipt> Administer(const Command& command, Instant arrived);
   // Judges the commits that may go now, and says when more may go.
   Instant Admit();
-  Verdict Decide(Proposal proposal, const View& view);
+  Verdict Decide(Proposal proposal, Instant arrived, const View& view);
   // Call before the command gets its timestamp. Fails if its deadline may have passed unseen, and
   // otherwise has fresh reads wait for it from then on (W8, F13).
-  Status WatchDeadline(const Command& command);
+  Status WatchDeadline(const Command& command, Instant arrived);
   void HearStore();
   void AddVerdict(Verdict verdict);
   bool IsHandoverDue() const;
@@ -127,8 +128,8 @@ class Sequencer {
   BatchBuilder batches_;
   CutPolicy cuts_{state_, tuning_.generation_bytes};
 
-  // The first of each kind to pass, in the open batch.
-  std::map<DeadlineKind, Timestamp> open_deadlines_;
+  // For each kind in the open batch: the first to pass, and when its write arrived.
+  std::map<DeadlineKind, std::pair<Timestamp, Instant>> open_deadlines_;
   Instant vouched_at_ = kLongAgo;
   Instant warned_at_ = kLongAgo;
 

@@ -1,7 +1,6 @@
 #include "cluster/leading/due_writes.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "base/hooks.h"
 #include "base/limits.h"
@@ -9,11 +8,11 @@
 
 namespace varve {
 
-void DueWrites::Add(Timestamp after, Instant due, DeadlineKind kind) {
+void DueWrites::Add(Timestamp after, Instant arrived, Instant due, DeadlineKind kind) {
   const Instant now = Now();
   const Duration left = Elapsed(now, due) + kClockTolerance;
-  const Entry entry{after, now, due, Executor::Current().WallTime() + left, DateOf(store_) + left,
-                    kind};
+  const Entry entry{
+      after, arrived, due, Executor::Current().WallTime() + left, DateOf(store_) + left, kind};
   const std::lock_guard lock(mutex_);
   entries_.push_back(entry);
 }
@@ -48,8 +47,10 @@ Instant DueWrites::first_due() const {
 
 Instant DueWrites::SettledUntil(Instant moment) const {
   const std::lock_guard lock(mutex_);
-  const auto oldest = std::ranges::find_if(entries_, std::bind_front(&DueWrites::IsOverdue, this));
-  return oldest == entries_.end() ? moment : std::min(moment, oldest->judged_at);
+  for (const Entry& entry : entries_) {
+    if (entry.arrived < moment && IsOverdue(entry)) moment = entry.arrived;
+  }
+  return moment;
 }
 
 Slot DueWrites::late_slot() const {

@@ -20,8 +20,9 @@ class DueWrites {
 
   // Whether a write with a NOTAFTER has arrived, and has no verdict yet. Add it before this ends.
   void SetAwaitingVerdict(bool any) { awaiting_verdict_ = any; }
-  // A write is about to get a timestamp above `after`, and its deadline passes at `due`.
-  void Add(Timestamp after, Instant due, DeadlineKind kind);
+  // A write that `arrived` then is about to get a timestamp above `after`, and its deadline passes
+  // at `due`.
+  void Add(Timestamp after, Instant arrived, Instant due, DeadlineKind kind);
   // A published View has applied this timestamp, and the record at this slot.
   void OnApplied(Timestamp applied, Slot slot);
 
@@ -30,7 +31,8 @@ class DueWrites {
   bool AllowsUndatedProof();
   // When the first deadline passes. No lease may last longer.
   Instant first_due() const;
-  // When the oldest overdue write was judged, or `moment` if that is sooner.
+  // When the oldest overdue write arrived, or `moment` if that is sooner. Its verdict is too late a
+  // moment, since that may rest on a reading of the time from before a freeze.
   Instant SettledUntil(Instant moment) const;
   // Every write that has been applied, and is overdue, is at or below this slot.
   Slot late_slot() const;
@@ -40,7 +42,7 @@ class DueWrites {
  private:
   struct Entry {
     Timestamp after;
-    Instant judged_at;
+    Instant arrived;
     Instant due;
     // The monotonic clock may stop with its machine, so either of these counts too.
     Timestamp due_by_wall;

@@ -98,8 +98,8 @@ void Leader::Vouch(const Confirmation& confirmation, ClusterTime closed, Instant
   }
 }
 
-void Leader::OnDeadline(Timestamp after, Instant due, DeadlineKind kind) {
-  due_writes_->Add(after, due, kind);
+void Leader::OnDeadline(Timestamp after, Instant arrived, Instant due, DeadlineKind kind) {
+  due_writes_->Add(after, arrived, due, kind);
   if (const Freshness::Promise lease = node_.replica.view().freshness.promise; due < lease.until) {
     node_.replica.SetPromise({lease.since, due});
     node_.replica.Publish();

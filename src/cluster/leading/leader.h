@@ -35,7 +35,7 @@ class Leader : public Role {
   void OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
   // Takes the time and the lease that a confirmed record gives.
   void Vouch(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
-  void OnDeadline(Timestamp after, Instant due, DeadlineKind kind);
+  void OnDeadline(Timestamp after, Instant arrived, Instant due, DeadlineKind kind);
   void OnFollowersForward(Forward forward);
   void OnForward(Forward forward);
   Task<> YieldToComplaints();

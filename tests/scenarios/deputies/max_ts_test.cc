@@ -86,6 +86,30 @@ TEST_F(MaxTs, HoldsUpReadsAfterAFreezeThatOnlyOneDeputySaw) {
   EXPECT_EQ(read.get(), "booked");
 }
 
+TEST_F(MaxTs, HoldsUpAReadThatCameBetweenAThawAndItsVerdict) {
+  int committed = 0;
+  for (Duration head_start = 100us; head_start <= 1ms; head_start += 100us) {
+    const Commit booking = Booking(1s);
+    SimStore::Trap record(cluster_.store(), Creates("log/", leader_), Fate::kHold);
+    // The deputies vouch before the freeze, and that reaches the leader after the read does.
+    for (size_t i : {1, 2}) cluster_.Block(cluster_.nodes()[i], leader_);
+    auto write = leader_.SubmitAsync(booking);
+    cluster_.RunFor(1ms);
+    Freeze(1, 1s + kDeadlineSlack);
+    auto read = leader_.GetAsync("k");
+    cluster_.RunFor(head_start);
+    cluster_.Heal();
+    cluster_.RunFor(200ms);
+    record.Release();
+    const bool commits = write.get().ok();
+    EXPECT_EQ(read.get(), commits ? "booked" : "old");
+    committed += commits ? 1 : 0;
+    leader_.process().StepWallClock(1s + kDeadlineSlack);
+    cluster_.RunFor(80s);
+  }
+  EXPECT_GT(committed, 0);
+}
+
 TEST_F(MaxTs, IsSettledByItsTimestampThoughTheWholePanelWasFrozen) {
   const Commit booking = Booking(1s);
   Freeze(3, 1s + kDeadlineSlack);
