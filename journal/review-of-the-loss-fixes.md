@@ -1,7 +1,7 @@
 # A review of the fixes of lost data and wrong answers in 0.5.0
 
 A model-made review, by a model that wrote none of those fixes. It tried what an operator might do by accident, on real processes, with 0.4.0 beside the new build.
-The machine was very busy, so no time was judged. The reviewer wrote the fixes below, and nobody else has reviewed those.
+The machine was very busy, so no time was judged. The reviewer wrote the fixes below, but for the last. Only the one that goes by birth has had a second look.
 
 ## What broke
 
@@ -13,14 +13,13 @@ The machine was very busy, so no time was judged. The reviewer wrote the fixes b
 | A CSV title that names the key column, with as many cells as the table | Rows were stored under the wrong column, with exit code 0. Release 0.4.0 stopped at all four such files. | [One form is fixed](bugs/import-takes-a-title-in-another-case.md) |
 | A roll from 0.4.0, which took a false Amazon for the real one | The refusal blamed 0.3.0, and did not name this case. | Reworded |
 | A machine is renamed, and reboots after a clean stop | The node exits with 2, where 0.4.0 led. It looks like an image on another machine. | Kept. The refusal and the manual now name it. |
-| A store is copied after `restore`, before any node has led | Both led with one id, and both inserted one key. The first to back up took the store, and the second was refused. | Open |
+| A store is copied after `restore`, before any node has led | Both led with one id, and both inserted one key. The first to back up took the store, and the second was refused. | [Fixed](bugs/fresh-copy-forks.md) |
 
-## A store with no place on record
+## A second look at telling copies by birth alone
 
-The last row needs a copy that is made before the first start, and then a node on each. That can happen: restore once, and copy the folder for staging.
-Each store keeps the writes that it acknowledged, but nothing tells a client which of the two it has reached. By the code, the same holds after `init`, and between a takeover and the next leader.
-
-`init` and `restore` write the object `cluster` before the first root, so they could record its place there. A takeover would need to put the place in its epoch's start. Neither was built.
+Another model read that change, and looked for anything ordinary that changes a store's birth in place. It ran nothing for this.
+Only `init` and `restore` write the object `cluster`, healing only looks at it, backup stores have no place, and 0.4.0 computes the same birth.
+Two rare acts do change it, and now need `takeover --store-has-moved`: putting a lost `cluster` back from a copy, and copying it onto itself, as to change its encryption.
 
 ## What held
 

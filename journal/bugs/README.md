@@ -187,6 +187,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A forked child lost its snapshot when the parent closed it](forked-child-loses-pin.md) | fixed | two descriptors for each snapshot that is open at a fork, whose pin lasts up to 60 s more while a child lives; a pin of over 60 s is renewed every 10 s |
 | [A follower acknowledged a write whose record a late fence then replaced](forwarded-write-acknowledged-without-twin.md) | fixed | that of [the rule that cures it](late-twin-blocks-the-log-for-good.md), whose limits apply |
 | [A freeze that made fast clocks right let a write pass its deadline](freeze-that-sets-clocks-right.md) | fixed | when a store's slow clock is set right, writes with nearer deadlines than that step get `OVERLOADED` for a minute |
+| [A copy from before the first leader became a second cluster](fresh-copy-forks.md) | fixed, but for a store that an earlier release made or took over | a store that is moved before its first leader needs one `varve takeover --store-has-moved` too. `init` and `restore` make one more listing on S3. |
 | [A machine that was frozen with its clock gave stale reads](frozen-clock-stale-reads.md) | fixed | without a host clock or `--trust-clock`, each `LATEST`, `RECENT` and age read waits for a shared round trip to the leader and the store, there are no lulls, and such reads wait while the store is stopped. Peers have one more message. |
 | [A thawed leader committed a write whose call had ended](frozen-leader-outlives-deadline.md) | fixed for a loss that the store's clock shows | unless the leader's clock counts freezes, a write with `NOTAFTER` waits for one more request to the store, and so do the writes behind it. Clients report an unknown outcome 3 s later. While the store's clock is over 1.5 s ahead of the cluster's, writes with nearer deadlines get `OVERLOADED`. |
 | [A leader whose clock stood still wrote no twin, and a late fence could replace its record](frozen-leader-writes-no-twin.md) | fixed | only on an S3 server that is or may be MinIO. Each record takes three requests for two, in the same two round trips. Each try to take over takes three more requests, beside its others, which can add one round trip. If another try has bid already, it takes six, and can add four. An ended epoch keeps its last bids for good, usually one of a single byte |
@@ -524,7 +525,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A slow but steady reader was closed as stalled](steady-reader-evicted.md) | fixed | none |
 | [One step of compaction fetched small values for minutes, and writes were refused](step-fetches-for-minutes.md) | fixed | a table with many values to move is rewritten once for each 3 s of fetching |
 | [STEPDOWN gave ERR after the lead had moved, and chose nodes that had lost the store](stepdown-err-after-move.md) | fixed | one more field in a probe. A node is refused as a successor for up to a second after one failed reading of the store. |
-| [A copy of a stopped cluster, or one from just after an election, became a second cluster](stopped-copy-forks.md) | fixed, but for a store that has had no leader since `init`, `restore` or `takeover` | every move of a store needs one `varve takeover --store-has-moved`, and so does a copied folder of `varve up`. A node waits while MinIO's listing lacks the object `cluster`. |
+| [A copy of a stopped cluster, or one from just after an election, became a second cluster](stopped-copy-forks.md) | fixed | every move of a store needs one `varve takeover --store-has-moved`, and so does a copied folder of `varve up`. A node waits while MinIO's listing lacks the object `cluster`. |
 | [Whoever could read the store could join as a peer, with no password](store-reader-joins-as-peer.md) | fixed. Every peer must prove the password, in an upgraded cluster too (Old releases). | nodes with different passwords no longer link. Peers have a version 7, and `cluster` an optional field. Until the change, each node of an upgraded cluster looks at the store every 2 s, and at the change every link is made again. Going back to 0.3.0 then takes one more step. |
 | [A store whose servers disagreed on the date flooded the leader's log](store-servers-disagree-on-the-date.md) | fixed | none |
 | [A store that became unsafe under a running cluster was used for good](store-turns-unsafe.md) | fixed | A leader makes 34 small creates every 30 s, and 130 after an outage, outside the log's lane. |

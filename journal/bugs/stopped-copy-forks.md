@@ -1,6 +1,6 @@
 # A copy of a stopped cluster, or one from just after an election, became a second cluster
 
-State: fixed, but for a store that has had no leader since `init`, `restore` or `takeover`
+State: fixed
 
 Cost: every move of a store needs one `varve takeover --store-has-moved`, and so does a copied folder of `varve up`. A node waits while MinIO's listing lacks the object `cluster`.
 
@@ -19,7 +19,7 @@ Cost: every move of a store needs one `varve takeover --store-has-moved`, and so
 The first design exempted a store only while its newest epoch was the takeover's. Then the first leader after a move would lock every node out again, if it died between its start and its first batch.
 So the tail of the log remembers the last takeover's epoch, and that is compared with the epoch of the logged place.
 
-**What is left.** A store with no place on record passes, as does an image of a whole disk. Any takeover accepted a copy, until [that was refused too](any-takeover-accepts-a-copy.md).
+**What is left.** An image of a whole disk passes. So did a store with no leader yet, until [its maker recorded its place](fresh-copy-forks.md). Any takeover accepted a copy, until [that was refused too](any-takeover-accepts-a-copy.md).
 And an operator can still start the original after saying that it has moved.
 
 **Tests.** In `tests/e2e/durability/test_own_store.py`: `test_a_stopped_cluster_and_its_copy_do_not_both_take_writes`, `test_node_on_a_copy_from_just_after_an_election_does_not_lead`,

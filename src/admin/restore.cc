@@ -210,7 +210,7 @@ Task<Result<BackupList>> ListBackups(Store& backups) {
 }
 
 Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Store& store,
-                                    Identity identity) {
+                                    Identity identity, std::string url) {
   CO_ASSIGN_OR_RETURN(const Source source, co_await OpenSource(backups));
   CO_ASSIGN_OR_RETURN(const Timestamp at, Choose(source.list, options.at));
   // The trial writes, so it must not run in a store that holds something else.
@@ -219,6 +219,7 @@ Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Stor
   identity.origin = OriginOf(source, at);
   CO_RETURN_IF_ERROR(
       co_await ClaimFor(Purpose::kCluster, identity.id, store, ClaimStore(store, identity)));
+  CO_ASSIGN_OR_RETURN(const std::optional<Site> site, co_await FindSite(store, std::move(url)));
   OwnedStore owned(store, kIdentityName, identity.id);
   CO_RETURN_IF_ERROR(co_await SaveOrigin(owned, identity.id, *identity.origin));
 
@@ -243,7 +244,7 @@ Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Stor
   CO_ASSIGN_OR_RETURN(std::vector<Round> rounds, co_await MakeFirstRounds(owned, identity.id));
   CO_RETURN_IF_ERROR(co_await WriteFirstRoot(owned, identity.id, newest.state.settings, at, at,
                                              restored->manifest().tree, reached, std::move(rounds),
-                                             newest.state.format));
+                                             newest.state.format, site));
   co_return RestoreReport{at, rows};
 }
 

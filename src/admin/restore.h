@@ -31,8 +31,8 @@ struct RestoreOptions {
 };
 
 // Makes a new cluster in an empty store, from a backup (G3). Rows keep their versions, the horizon
-// is the backup's timestamp, and the root is written last.
+// is the backup's timestamp, and the root is written last. `url` is as for FindSite.
 Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Store& store,
-                                    Identity identity);
+                                    Identity identity, std::string url = "");
 
 }  // namespace varve

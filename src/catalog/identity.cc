@@ -64,6 +64,13 @@ Task<Status> ClaimStore(Store& store, Identity identity) {
   co_return created.Is(ErrorCode::kExists) ? Taken() : created;
 }
 
+Task<Result<std::optional<Site>>> FindSite(Store& store, std::string url) {
+  if (url.empty()) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const StorePlace place,
+                      co_await FindPlace(store, url, std::string(kIdentityName)));
+  co_return Site{place, FindHost(url)};
+}
+
 Task<Result<std::vector<Round>>> MakeFirstRounds(Store& store, ClusterId cluster) {
   if (!NeedsLatches(store)) co_return std::vector<Round>();
   std::vector<Latch> made;
@@ -73,7 +80,8 @@ Task<Result<std::vector<Round>>> MakeFirstRounds(Store& store, ClusterId cluster
 
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
                             Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on,
-                            std::vector<Round> rounds, FormatNumber format) {
+                            std::vector<Round> rounds, FormatNumber format,
+                            std::optional<Site> site) {
   ClusterState state{.settings = settings, .horizon = std::min(horizon, ts)};
   state.format = format;
   state.timeline.spans = {{.until = ts}};
@@ -81,6 +89,10 @@ Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, 
   if (restored_on) {
     state.lost_history = {ts + 1us, Timestamp::Max()};
     state.restored_on = *restored_on;
+  }
+  if (site) {
+    state.residence = {.place = site->place};
+    state.host = site->host;
   }
   const Manifest manifest{.ref = {.nonce = Executor::Current().Random()},
                           .cut = {.time = {ts}, .state = state},
@@ -92,12 +104,13 @@ Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, 
   co_return kOk;
 }
 
-Task<Status> InitCluster(Store& store, Identity identity, Settings settings) {
+Task<Status> InitCluster(Store& store, Identity identity, Settings settings, std::string url) {
   CO_RETURN_IF_ERROR(co_await ClaimStore(store, identity));
+  CO_ASSIGN_OR_RETURN(const std::optional<Site> site, co_await FindSite(store, std::move(url)));
   CO_ASSIGN_OR_RETURN(std::vector<Round> rounds, co_await MakeFirstRounds(store, identity.id));
   const Timestamp now = EarlierDate(store);
   co_return co_await WriteFirstRoot(store, identity.id, settings, now, now - settings.retention, {},
-                                    std::nullopt, std::move(rounds), NewestFormat());
+                                    std::nullopt, std::move(rounds), NewestFormat(), site);
 }
 
 Result<Identity> UnsealIdentity(const Bytes& object) {

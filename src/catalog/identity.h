@@ -8,6 +8,7 @@
 #include "base/task.h"
 #include "layers/manifest.h"
 #include "store/latch.h"
+#include "store/place.h"
 #include "store/store.h"
 
 namespace varve {
@@ -46,20 +47,25 @@ Task<Status> CheckUnclaimed(Store& store);
 // is not usable until it has its first root.
 Task<Status> ClaimStore(Store& store, Identity identity);
 
+// Where the claimed store at `url` is. Unset if `url` is empty, as for a simulated store.
+Task<Result<std::optional<Site>>> FindSite(Store& store, std::string url);
+
 // What the first root of a cluster needs for its first election, if anything.
 Task<Result<std::vector<Round>>> MakeFirstRounds(Store& store, ClusterId cluster);
 
 // Writes checkpoint 0 and then the first root. `tree` is empty, except in a restore, and holds no
 // row or ticket later than `ts`. Reads below `horizon` are refused. A restore gives its date, and
 // then the cluster does not know what came after `ts` (G3). It gives the backup's `format` too,
-// so that a newer tool does not shut out the release that the nodes still run.
+// so that a newer tool does not shut out the release that the nodes still run. No node
+// leads first in a store that is apart from `site` (O5).
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
                             Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on = {},
                             std::vector<Round> rounds = {},
-                            FormatNumber format = kFirstExtensibleFormat);
+                            FormatNumber format = kFirstExtensibleFormat,
+                            std::optional<Site> site = {});
 
-// Both steps, for a cluster with no rows.
-Task<Status> InitCluster(Store& store, Identity identity, Settings settings);
+// Both steps, for a cluster with no rows. `url` is as for FindSite.
+Task<Status> InitCluster(Store& store, Identity identity, Settings settings, std::string url = "");
 
 // Reads the object `cluster`, of any format. Fails with kCorrupt.
 Result<Identity> UnsealIdentity(const Bytes& object);

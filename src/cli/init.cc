@@ -63,7 +63,7 @@ Task<Status> Init(Store& store, InitOptions options) {
       .id = {Executor::Current().Random()}, .secret = NewSecret(), .no_old_peers = Done{}};
   const Settings& settings = options.settings;
   const Status made = co_await ClaimFor(Purpose::kCluster, identity.id, store,
-                                        InitCluster(store, identity, settings));
+                                        InitCluster(store, identity, settings, options.store.url));
   if (made.Is(ErrorCode::kInvalid) && options.if_needed && (co_await load()).ok()) {
     co_return co_await KeepCluster(store, options.store.url);
   }

@@ -37,9 +37,9 @@ Status RestoreAndReport(Store& backups, const Options& options) {
   ASSIGN_OR_RETURN(const auto store, OpenStore(options.store));
   const Identity identity{
       .id = {EventLoop().Random()}, .secret = NewSecret(), .no_old_peers = Done{}};
-  ASSIGN_OR_RETURN(
-      const RestoreReport report,
-      BlameSettings(*store, RunTask(Restore(backups, options.restore, *store, identity))));
+  ASSIGN_OR_RETURN(const RestoreReport report,
+                   BlameSettings(*store, RunTask(Restore(backups, options.restore, *store, identity,
+                                                         options.store.url))));
   fmt::print("Restored {} rows at timestamp {} as cluster {:016x} in {}.\n",
              client::FormatCount(report.rows), report.ts, identity.id.value, options.store.url);
   return kOk;

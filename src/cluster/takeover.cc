@@ -60,7 +60,7 @@ class Takeover {
     if (!given_.store_has_moved && MayBeACopy(storage_, reach_.state, tailer_.tail())) {
       co_return Error{
           ErrorCode::kInvalid,
-          "the last leader had its store in another place, so this may be a copy, and nothing was "
+          "the store was last used in another place, so this may be a copy, and nothing was "
           "changed. To clone a cluster, use `varve backup` and `varve restore`. If you have moved "
           "the store, and no node will use the old one again, run `varve takeover "
           "--store-has-moved`"};
@@ -176,7 +176,10 @@ class Takeover {
 
   Task<Status> Step() {
     if (!won_) co_return co_await Stand();
-    CO_RETURN_IF_ERROR(co_await LeaveVacant(store_, cluster_, tailer_));
+    // The operator may run this first, and then move the disk or rename its machine.
+    Storage on_any_machine = storage_;
+    on_any_machine.host.reset();
+    CO_RETURN_IF_ERROR(co_await LeaveVacant(on_any_machine, tailer_));
     done_ = true;
     co_return kOk;
   }

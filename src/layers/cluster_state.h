@@ -76,7 +76,7 @@ struct Reign {
   Timestamp after_ts;
 };
 
-// Where the leader of an epoch had its store.
+// Where the leader of an epoch had its store. In epoch 0, that is `init` or `restore`.
 struct Residence {
   int64_t epoch = 0;
   StorePlace place;

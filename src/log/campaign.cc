@@ -351,12 +351,14 @@ Task<Status> Campaign::Create(std::string name, Bytes bytes, Promise<Done> store
   co_return kOk;
 }
 
-Task<Status> LeaveVacant(Store& store, ClusterId cluster, const Tailer& tailer) {
-  Record record = VacancyRecord(tailer.next());
+Task<Status> LeaveVacant(const Storage& storage, const Tailer& tailer) {
+  std::optional<Site> site;
+  if (storage.place) site = {*storage.place, storage.host};
+  Record record = VacancyRecord(tailer.next(), site);
   // Nothing confirms it, so the start's mark is never raised.
   if (const auto start = tailer.last_latches()) record.latches = {start->gate, start->marks};
-  return CreateExactly(store, RecordName(record.position), SealRecord(cluster, record), Lane::kLog,
-                       0s);
+  return CreateExactly(*storage.store, RecordName(record.position),
+                       SealRecord(storage.cluster, record), Lane::kLog, 0s);
 }
 
 }  // namespace varve

@@ -10,6 +10,7 @@
 #include "log/runoff.h"
 #include "log/store_pace.h"
 #include "log/tailer.h"
+#include "table/storage.h"
 
 namespace varve {
 
@@ -102,6 +103,6 @@ class Campaign {
 
 // Writes the VacancyRecord of an epoch that was won with no leader. The tailer must stand just
 // after its start.
-Task<Status> LeaveVacant(Store& store, ClusterId cluster, const Tailer& tailer);
+Task<Status> LeaveVacant(const Storage& storage, const Tailer& tailer);
 
 }  // namespace varve

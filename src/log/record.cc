@@ -4,6 +4,7 @@
 
 #include <zstd.h>
 
+#include "base/codec.h"
 #include "base/envelope.h"
 #include "base/hooks.h"
 #include "store/object_id.h"
@@ -67,11 +68,18 @@ size_t Record::bytes() const {
   return sizeof(Record) + (part != nullptr ? part->bytes.size() : 0);
 }
 
-Record VacancyRecord(LogPosition position) {
+Record VacancyRecord(LogPosition position, std::optional<Site> site) {
   return {.position = position,
           .confirmed = position.slot - 1,
           .handover = Successor{},
-          .body = BatchPart{.last = false}};
+          .body = BatchPart{.bytes = site ? Encode(*site) : Bytes(), .last = false}};
+}
+
+std::optional<Site> SiteInVacancy(const Record& record) {
+  const auto* part = std::get_if<BatchPart>(&record.body);
+  if (part == nullptr) return std::nullopt;
+  const Result<Site> site = Decode<Site>(part->bytes);
+  return site.ok() ? std::optional(*site) : std::nullopt;
 }
 
 std::string RecordName(LogPosition position) {

@@ -13,6 +13,7 @@
 #include "layers/manifest.h"
 #include "layers/panel.h"
 #include "store/latch.h"
+#include "store/place.h"
 
 namespace varve {
 
@@ -91,8 +92,10 @@ struct Record {
 };
 
 // The only record after the start of an epoch that has no leader. It confirms that start, holds no
-// batch, and lets any node take over.
-Record VacancyRecord(LogPosition position);
+// batch, and lets any node take over. Its part, which the next start discards, holds `site` (O5).
+Record VacancyRecord(LogPosition position, std::optional<Site> site = {});
+// Unset if the writer of this VacancyRecord recorded none, as in 0.4.0 and earlier.
+std::optional<Site> SiteInVacancy(const Record& record);
 
 inline constexpr std::string_view kLogPrefix = "log/";
 inline constexpr std::string_view kEpochPrefix = "epochs/";

@@ -25,9 +25,13 @@ struct Tail {
     last_start = number;
     lease.OnRecord(record, now);
     if (const auto* start = record.start()) {
-      if (start->leadership.name.empty()) last_takeover = number;
+      if (start->leadership.name.empty()) {
+        last_takeover = number;
+        takeover_site.reset();
+      }
       return;
     }
+    if (number == last_takeover) takeover_site = SiteInVacancy(record);
     last_writer = number;
     handover = record.handover;
   }
@@ -57,7 +61,8 @@ struct Tail {
   int64_t last_writer = 0;
   int64_t last_start = 0;
   int64_t last_claim = 0;
-  int64_t last_takeover = 0;  // `varve takeover` starts an epoch that names no leader.
+  int64_t last_takeover = 0;          // `varve takeover` starts an epoch that names no leader.
+  std::optional<Site> takeover_site;  // Unset if release 0.4.0 or earlier made that takeover.
   std::optional<Successor> handover;
   Lease lease;
 };

@@ -29,6 +29,12 @@ struct StoreHost {
   uint64_t boot = 0;
 };
 
+// Where a process found its store.
+struct Site {
+  StorePlace place;
+  std::optional<StoreHost> host;
+};
+
 // Unset unless the store is on a local file system. Unset in a container too, whose name may be new
 // at each start.
 std::optional<StoreHost> FindHost(const std::string& url);

@@ -114,6 +114,7 @@ def add_quiet_backups(data):
     backups = shutil.copytree(data / "backups", data / "quiet-backups")
     with tempfile.TemporaryDirectory() as directory:
         store = shutil.copytree(data / "restored", Path(directory) / "store")
+        varve("takeover", "--store", store, "--store-has-moved")
         with contextlib.closing(Cluster(Path(directory), store, {}, {})) as cluster:
             varve("backup", "--node", cluster.add_node().address, "--to", backups)
 

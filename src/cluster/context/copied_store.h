@@ -6,13 +6,19 @@
 
 namespace varve {
 
-// Whether the last leader to log its store's place had it elsewhere than `own`, and no takeover
-// has followed (O5).
-inline bool MayBeACopy(const Storage& own, const ClusterState& state, const Tail& tail) {
+// Where the store was for the last to record that: its maker, a leader or a takeover.
+inline std::optional<Site> LastSite(const ClusterState& state, const Tail& tail) {
   const std::optional<Residence>& last = state.residence;
-  if (!last || tail.last_takeover > last->epoch) return false;
+  if (!last || tail.last_takeover > last->epoch) return tail.takeover_site;
+  return Site{last->place, state.host};
+}
+
+// Whether that was elsewhere than `own` (O5).
+inline bool MayBeACopy(const Storage& own, const ClusterState& state, const Tail& tail) {
+  const std::optional<Site> last = LastSite(state, tail);
+  if (!last) return false;
   return (own.place && own.place->IsApartFrom(last->place)) ||
-         (own.host && state.host && own.host->IsApartFrom(*state.host));
+         (own.host && last->host && own.host->IsApartFrom(*last->host));
 }
 
 }  // namespace varve

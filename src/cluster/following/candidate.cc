@@ -272,7 +272,7 @@ Task<Status> Candidate::GoOn(Campaign& campaign) {
 
 Task<Status> Candidate::LeaveVacant(LogPosition position) {
   if (tailer_.next() == position) {
-    CO_RETURN_IF_ERROR(co_await varve::LeaveVacant(*storage_.store, storage_.cluster, tailer_));
+    CO_RETURN_IF_ERROR(co_await varve::LeaveVacant(storage_, tailer_));
   }
   vacancy_.reset();
   co_return kOk;

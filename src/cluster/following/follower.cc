@@ -136,13 +136,14 @@ void Follower::RefuseOtherStore() {
   const bool stands_still = polled_at_ > tailer_.tail().moved_at + patience;
   if (!upstream_->elsewhere() && !(stands_still && MayBeOnACopy())) return;
   node_.retiring = true;
+  const std::string& leader = view.leadership->peer_address;
   node_.shared.environment.on_fatal(MakeError(
       ErrorCode::kInvalid,
-      "the last leader, at {}, uses another store, and one of the two is a copy. Give all nodes "
+      "{} uses another store, and one of the two is a copy. Give all nodes "
       "the same --store. To clone a cluster, use `varve backup` and `varve restore`. If you have "
       "moved the store, put it back or renamed its machine, and no node will use another copy "
       "again, run `varve takeover --store-has-moved` on this one",
-      view.leadership->peer_address));
+      leader.empty() ? "this cluster" : fmt::format("the last leader, at {},", leader)));
 }
 
 Instant Follower::PollTime() const {

@@ -18,7 +18,8 @@ def test_a_backup_from_before_the_first_leader_is_followed_by_its_cluster_alone(
 ):
     store, backups = tmp_path / "store", tmp_path / "backups"
     varve("init", "--store", store, "--retention=1h")
-    copy = start_cluster(1, store=shutil.copytree(store, tmp_path / "copy")).leader()
+    varve("takeover", "--store-has-moved", "--store", shutil.copytree(store, tmp_path / "copy"))
+    copy = start_cluster(1, store=tmp_path / "copy").leader()
     original = start_cluster(1, store=store).leader()
     for node in (original, copy):
         node.call("PUT", "key", "value")

@@ -183,6 +183,19 @@ def test_node_on_a_copy_under_another_prefix_does_not_lead(start_cluster, tmp_pa
         expect_exit(cluster.add_node(wait=False, store=f"s3://{BUCKET}/copy"), "--store-has-moved")
 
 
+def test_node_on_a_copy_of_a_new_bucket_store_does_not_lead(start_cluster, tmp_path):
+    bucket = tmp_path / "data" / BUCKET
+    bucket.mkdir(parents=True)
+    with running_minio(tmp_path, "data"):
+        varve("init", "--store", f"s3://{BUCKET}/original")
+        shutil.copytree(bucket / "original", bucket / "copy")
+        cluster = start_cluster(nodes=0, store=f"s3://{BUCKET}/original")
+        expect_exit(cluster.add_node(wait=False, store=f"s3://{BUCKET}/copy"), "--store-has-moved")
+        node = cluster.add_node()
+        wait_until(lambda: node.call("SET", "k", "original"))
+        node.stop()
+
+
 class ForkError(Exception):
     """A fresh read at one node lacks what another of its cluster has acknowledged."""
 
@@ -205,6 +218,36 @@ def test_a_stopped_cluster_and_its_copy_do_not_both_take_writes(start_cluster, s
     assert "claimed" not in staging.log()
     original.start()
     assert original.call("GET", "k") == b"real"
+
+
+@pytest.mark.parametrize("maker", ["init", "restore", "takeover"])
+def test_node_on_a_copy_from_before_the_first_leader_does_not_lead(
+    start_cluster, store, tmp_path, maker
+):
+    original, copy, backups = store, tmp_path / "copy", tmp_path / "backups"
+    if maker != "init":
+        node = start_cluster(nodes=1, store=store).leader()
+        varve("backup", "--node", node.address, "--to", backups)
+        node.stop()
+        original = tmp_path / "original"
+    if maker == "restore":
+        varve("restore", "--from", backups, "--store", original)
+    elif maker == "takeover":
+        varve("takeover", "--store-has-moved", "--store", shutil.copytree(store, original))
+    shutil.copytree(original, copy)
+
+    cluster = start_cluster(nodes=0, store=original)
+    staging = cluster.add_node(wait=False, store=copy)
+    expect_exit(staging, "--store-has-moved")
+    assert "claimed" not in staging.log()
+    assert varve("takeover", "--store-is-whole", "--store", copy, check=False).returncode == 2
+    node = cluster.add_node()
+    wait_until(lambda: node.call("SET", "k", "original"))
+
+    node.stop()
+    varve("takeover", "--store-has-moved", "--store", copy)
+    staging.start()
+    wait_until(lambda: staging.call("SET", "k", "moved"))
 
 
 def cut_back_to_first_record(node, store):

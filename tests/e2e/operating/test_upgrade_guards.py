@@ -61,6 +61,18 @@ def test_previous_release_follows_a_first_backup_that_this_one_left_unfinished(
     varve(*backup, env=proxy.direct, executable=PREVIOUS)
 
 
+def test_previous_release_serves_what_this_one_took_over(start_cluster, new_store):
+    store = new_store()
+    node = start_previous(start_cluster, store, nodes=1).leader()
+    node.call("SET", "k", "v")
+    node.stop()
+    varve("takeover", "--store-has-moved", "--store", store)
+    varve("verify", "--store", store, executable=PREVIOUS)
+    node.start()
+    assert node.call("GET", "k") == b"v"
+    assert node.call("SET", "k", "later")
+
+
 def test_previous_release_serves_what_this_one_restored(start_cluster, new_store):
     node = start_previous(start_cluster, new_store(), 1).leader()
     backups, restored = new_store(), new_store()
