@@ -38,6 +38,7 @@ faults-directory: private PREFIX_COMMAND := $(call on_cores,22,26)
 faults-s3: private PREFIX_COMMAND := $(call on_cores,27,31)
 steady-pipelines: private PREFIX_COMMAND := $(call on_cores,1,31)
 large-simulation: private PREFIX_COMMAND := $(call on_cores,32,32)
+$(PROMPT): private PREFIX_COMMAND := .ci/on-own-disk
 else
 # On a smaller machine they take turns.
 audit-s3: | audit-directory

@@ -5,7 +5,6 @@ import fcntl
 import os
 import random
 import socket
-import tempfile
 from pathlib import Path
 
 LOOPBACK = "127.0.0.1"
@@ -31,7 +30,8 @@ class Ports:
 
     def __init__(self) -> None:
         self._locks = contextlib.ExitStack()
-        self._directory = Path(tempfile.gettempdir()) / f"varve-test-ports-{os.getuid()}"
+        # The ports are the whole machine's, so every run must look here, whatever its TMPDIR.
+        self._directory = Path("/tmp") / f"varve-test-ports-{os.getuid()}"
         self._directory.mkdir(exist_ok=True)
 
     def take(self) -> int:
