@@ -162,6 +162,13 @@ But the one on MinIO never tested `starts-caught-up`, which needs a node to be a
 
 Fixed shares of the cores for the cluster tests and for the rest were weighed and left. The tests use a quarter of a core for each worker, in bursts, so either share would stand idle.
 
+### The first real run
+
+At 0bfd7546 the builds and the timed stages passed, in 15 minutes. The four runs of cluster tests then shared one disk, which was 91% busy, at a load of 500.
+Over 200 threads were waiting in `start_renaming`: a file system renames between folders one at a time, and both stores do that for each object. MinIO took over 10 s to delete 1,100 objects, which failed three unit tests.
+The cluster tests were stopped at a quarter of their way, so that run failed. Each such stage now has its own ext4, in memory (`.ci/on-own-disk`). The audits and fault runs keep the real disk.
+The rig's locks on ports lay in `TMPDIR`, so at first the stages took each other's ports. They now have a fixed place.
+
 ### Tests that raced a clock
 
 `Clock.gaining_at_most` stops a node's clock at a set time, which a quiet machine never reaches. It replaced the retries in five tests of late writes and of the drain. With sleeps of 1 to 14 s

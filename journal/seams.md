@@ -27,3 +27,7 @@ That is one run of each under Callgrind. The machine was too busy to time them.
 - `KeyState` is gathered at one timestamp and judged at a later one, so it must carry the deadline.
 - The gaps of scans, and `KeyTree::NoteArrival`, take a key to be absent only from a delete on.
 - `backup` and `export` read over RESP, which shows no header.
+
+## The end of the log
+
+[A first cut](patches/end-of-log-seam.patch) hides the store's kind from `Campaign` alone. It was never tested, and `Tailer` still asks. "Missed" and "proved absent" still share a code.

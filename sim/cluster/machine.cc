@@ -64,7 +64,7 @@ struct Machine::Run {
 };
 
 Machine::Machine(Deployment& deployment, std::string name, NodeOptions options)
-    : deployment_(deployment), name_(std::move(name)), options_(options) {}
+    : deployment_(deployment), name_(std::move(name)), options_(std::move(options)) {}
 
 Machine::~Machine() { Kill(); }
 
