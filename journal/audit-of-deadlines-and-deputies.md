@@ -1,6 +1,6 @@
 # An audit of deadlines, deputies and the wider log
 
-A model-made audit, by a tester that wrote none of the code. It found one wrong answer, which 0.4.0 has too, and no lost write.
+A model-made audit, by a tester that wrote none of the code. It found no lost write, and one wrong answer, which 0.4.0 has too and which is now fixed.
 
 ## Method
 
@@ -22,7 +22,7 @@ The machine's load was 20 to 500 on 32 cores. So answers were judged, and the le
 | Conditions, tokens and a connection's order | Every write | Held |
 | `TOOOLD` comes only below the horizon, which never passes a pin or moves back | Replies and `INFO` | Held |
 | A write commits at or before its `MAXTS` or `NOTAFTER`, or never | 56,637 writes | Held |
-| Once the deadline has passed, no `LATEST` read misses the write | The same, and freezes aimed at such writes | **Broke**: see below |
+| Once the deadline has passed, no `LATEST` read misses the write | The same, and freezes aimed at such writes | **Broke**, and was fixed: see below |
 | Python: after `UnknownOutcomeError`, the client's own read and a read at `deadline` settle the write. So does anyone's if `settled`, which `strict_deadlines` ensures. | 1,542 such errors, of which 601 had committed and 130 were not settled. Also 8 copies sent just after a panel's thaw. | Held, but it rests on the row above |
 | S3 has two deputies by default, and one or two nodes work as without | `INFO`, and runs of that size | Held |
 | A panel spans as many zones as it can. A slow deputy is replaced, unless that costs a zone. | Calm moments, and 80 ms added to a deputy's link for 8 s | Replaced in 3 of 3, and kept in 4 of 4 where it was its zone's only node |
@@ -48,6 +48,8 @@ None of the runs below showed it. It first came in 3 of 13 freezes of a whole pa
 | 2 | `NOTAFTER` | The leader | 2 of 2 |
 | 2 | `NOTAFTER` | The panel | 1 of 2 |
 | 2 | `MAXTS` | The leader | 5 of 14 |
+
+After [the fix](bugs/read-passes-a-write-judged-after-a-thaw.md), on d1bb7082, no read missed the write in 42 such rounds, in 27 of which it committed, or in 6 freezes of a panel.
 
 ## The runs
 
