@@ -426,6 +426,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A write that timed out within 0.5 s replaced a newer one](quick-timeout-write-lands-on-newer.md) | fixed, but for a timeout under 0.1 s and a proxy that takes the replies, which no server can see | after a late half-close, writes wait for a round trip. Those that were uploading or looking up a key, or behind one that was, get `LAGGING`, as in 0.2.0. Those that were queued for the leader get `OVERLOADED`. |
 | [A restored cluster with no new rows was refused after 0.1.0 had backed it up](quiet-restored-cluster-refused.md) | fixed | none |
 | [A read-only drive in MinIO stopped every node's service for good](read-only-drive-stops-service.md) | fixed | A node whose key may read but not create now warns every 2 s, and does not exit. |
+| [A read at a thaw missed an overdue write that was judged just after it](read-passes-a-write-judged-after-a-thaw.md) | fixed | none while no write is overdue. One that is now holds up the fresh reads that came after its arrival, and not only those after its verdict. |
 | [A large read's wait for memory has no bound of its own](read-waits-for-memory-without-bound.md) | fixed | a read that would have been served after more than 40 s now gets `OVERLOADED` |
 | [A node that never leads showed a record that a late fence then replaced](reader-shows-record-that-fence-replaces.md) | fixed | such a node copies a dead leader's unconfirmed records before it shows them, which takes one more round trip and needs room in the store |
 | [Reads make a slow store seem too slow for the lease](reads-make-store-seem-slow.md) | fixed | up to 50 more connections from a leader to a slow store |

@@ -36,7 +36,7 @@ def test_status_has_a_row_for_each_node(steady_cluster):
     assert [row[:2] for row in rows] == [[node.name, node.address] for node in steady_cluster.nodes]
     assert sorted(row[2] for row in rows) == ["follower", "follower", "leader"]
     version = varve("--version").stdout.split()[1]
-    assert all(row[-3:] == ["ago", version, "3"] for row in rows)
+    assert all(row[-3:] == ["ago", version, "4"] for row in rows)
 
 
 def test_status_json_gives_checkpoints_and_pins(steady_cluster):
