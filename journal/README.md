@@ -35,6 +35,7 @@ describes it as it is now.
 - [How old roots are deleted safely](deleting-roots.md)
 - [Who sits on a panel](seats.md)
 - [The cheapest commit that the store allows](cheapest-commit.md)
+- [A deadline that does not wait for the store](deadlines-without-the-store.md)
 
 ## Clocks
 
@@ -59,6 +60,7 @@ describes it as it is now.
 - [More scans than have room](many-scans.md)
 - [Scanning past deleted rows](skipping-deletes.md)
 - [One key with very many versions](long-histories.md)
+- [How often fresh reads may ask the store](spacing-looks.md)
 
 ## Ingest, checkpoints and space
 
@@ -156,3 +158,4 @@ describes it as it is now.
 - [Clients' records, checked after the last fix](record-after-the-last-fix.md)
 - [The tests that changed after 0.4.0](changed-tests-after-0.4.0.md)
 - [A review of the fixes of lost data and wrong answers in 0.5.0](review-of-the-loss-fixes.md)
+- [An audit of deadlines, deputies and the wider log](audit-of-deadlines-and-deputies.md)
