@@ -77,6 +77,22 @@ These are from `bench/seconds.py --worst 3`, for 935e6f73. The four causes are m
 
 The host took at least 0.15 of a core in 264 of the 267 slow seconds, so they cannot be traced further. The median second's p99 was 25, 27 and 12.4 with a pickup, and 21, 22 and 11.8 without.
 
+## Earlier builds, on a quiet host
+
+None of these was held. The host withheld at most 0.14 of a core, and there were 40 million rows. Waits are in ms.
+
+| | 0.3.0 at 429fd41, default settings | Before 0.2.0, at f0415f7, with trusted clocks and no TLS between nodes |
+| --- | --- | --- |
+| Runs | One of 70 s | Three of five minutes, with 100,000 documents |
+| Reads: p50 | 2.0 | 1.07, 1.14, 1.10 |
+| Reads: p99 | 6.0 | 3.65, 4.22, 3.55 |
+| Reads: p99 in the worst second | 42 | 23, 21, 12 |
+| Seconds within 5 ms | 39 | 272, 265, 290 |
+| A follower's CPU time for a request, µs | 36.4 | 27.5, 28.6, 28.0 |
+
+The second column owes part of its speed to a mechanism that [has been removed](fresh-reads.md#lulls), so do not expect it of
+[`--trust-clock`](../docs/operations.md#virtual-machines) now.
+
 ## Still to measure
 
 - The same runs on a quiet host, for five minutes. The last quiet run at full size was [at 429fd419](worst-second.md#what-they-showed), before several of these changes. It was not held either.

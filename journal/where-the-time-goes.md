@@ -121,3 +121,50 @@ That the leader's proofs thread scans every write with a deadline: it keeps one 
 
 **What stands in the way.** A follower's serving thread takes 26 µs a request, of which 14 are the floor's, and one thread has no room for a burst. Next:
 confirm small batches as they come, which a panel that syncs the log would do, or else release a burst one record at a time. Then copy less, through owners of ranges.
+
+## Far, at full size
+
+0.4.0 and f13b6b73 ran in turn on a quiet machine, three times each, with 40 million rows and 2 GiB of disk cache a node, for 75 s. [Performance](../docs/performance.md#a-store-25-ms-away) has the commands.
+Each had its own defaults: `NOTAFTER` and no deputies, against `MAXTS` and two. No answer was wrong. **Both overloaded the machine, and the newer build failed more:** 1.0 to 1.4 million requests, against 0.02 to 0.4 million.
+Its leader changed 2, 3 and 3 times, and that of 0.4.0 never. All six runs are void, since 1% of requests left the generator 0.9 to 3.2 s late or more. The waits include that.
+
+| Request | Build | The limit for the p50, and how it is counted | p50 | p99 | Times the limit, in the median run |
+| --- | --- | --- | --- | --- | --- |
+| The floor | Both | | 0.76 to 0.81 | 1.2 to 1.3 | |
+| A read of the past | 0.4.0 | 0.78: the floor, if most are cached | 17, 24, 16 | 3,408, 6,029, 2,654 | 22 |
+| | f13b6b73 | The same | 32, 24, 21 | Failed, 8,913, failed | 31 |
+| `LATEST` | 0.4.0 | 26: the floor, and one request to the store | 55, 62, 52 | 3,932, failed, 3,211 | 2.1 |
+| | f13b6b73 | 0.78: the floor, counting nothing for round trips within one machine | 44, 32, 28 | Failed in all | 41 |
+| A write | 0.4.0 | 26: the floor, and one request to the store | 252, 299, 254 | 4,981, failed, 2,294 | 9.8 |
+| | f13b6b73 | The same | 236, 197, 193 | Failed in all | 7.6 |
+
+| Each node's read p99 | The limit | Half | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 1.2: the floor | 3,640, 6,420, 3,080 | 4,520, failed, 3,700 | 4,780, failed, 4,260 | Not traced. Where the last has a figure, it is within 1.4 times the median node's. |
+| f13b6b73 | The same | 10,200, failed, failed | Failed in all | Failed in all | Not traced |
+
+| The machine | Computing | Kernel | Waiting for the disk | Taken by the host | Idle |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 49 to 52% | 40 to 42% | 1% | 0% | 8 to 9% |
+| f13b6b73 | 50 to 51% | 40 to 41% | 0 to 1% | 0% | 8 to 9% |
+
+Each figure below is the median of three runs. The leader is the node that led at the end, so for f13b6b73 its figures include some time as a follower.
+
+| Cores | A follower, 0.4.0 | A follower, f13b6b73 | The leader, 0.4.0 | The leader, f13b6b73 |
+| --- | --- | --- | --- | --- |
+| Serving | 0.70 + 0.24 | 0.67 + 0.29 | 0.68 + 0.24 | 0.63 + 0.32 |
+| Sharing | 0.47 + 0.42 | 0.44 + 0.48 | 0.26 + 0.44 | 0.26 + 0.47 |
+| The store's client and the disk cache | 0.10 + 0.20 | 0.15 + 0.34 | 0.36 + 0.52 | 0.25 + 0.51 |
+| Protocol | 0.05 + 0.09 | 0.06 + 0.11 | 0.33 + 0.39 | 0.32 + 0.38 |
+| Proofs | | 0.02 + 0.03 | 0.20 + 0.36 | 0.38 + 0.33 |
+| All that it ran | 1.35 | 1.34 | 2.02 | 1.96 |
+
+**The shared cache takes the cores that were spare.** With 2 million rows a follower used 0.97 of a core, 0.13 of it for sharing, and 23% of the machine was idle. Here each follower fetches over 40 MB/s from its peers,
+and sharing takes 0.44, or nearly 5 cores more in all. A serving thread is then running or waiting for a core about 95% of the time, so it has almost nothing with which to clear a queue.
+
+**Deputies did take the store out of most fresh reads.** The leader's looks fell from 471 to 506 a second, to 103 to 118, and `LATEST` is now 7 to 12 ms behind a read of the past, where it was 37 to 38.
+
+**Why the newer build loses its leader was not traced.** Deputies, `MAXTS` and the wider log all differ, and no run parted them. Neither the nodes' logs nor the failures' error words were kept.
+A follower's mean read of the store took 113 to 129 ms, against 31, 90 and 40, but that may be the effect as well as the cause. The worst run of 0.4.0 failed 432,000 requests with no change of leader, so failovers need not explain all.
+
+Next: the same runs with `--deputies 0`, and with the logs, to learn why a leader that is only short of cores is replaced. Then copy less between peers, through owners of ranges.
