@@ -88,3 +88,9 @@ The checker flagged four of these twenty.
 | MinIO, second | `NOLEADER` 9 s after the last fault | **Open.** At a load of 500, four nodes that had just started claimed four epochs in turn. Each cut the last one's campaign short, and the fourth led 15 s after the first claim. |
 
 The last did not recur on a store that was evenly 150 ms away, where each of 12 failovers took one claim, on 0.4.0 too. In that run followers also logged "Check its drives" of a MinIO that was only slow.
+
+## After the last fix
+
+At 2bb57ee3, 15 runs of all 14 set-ups recorded 487,401 requests under 229 faults. No write was lost and no answer was wrong, nor in 18 aimed and 10 random freezes.
+Ten runs were flagged. Two refused requests for about 9 s after all nodes restarted on a slow store, and one was the script's fault. Seven were starved of cores, committed under 700 versions each, and are weak evidence.
+In one of those, nobody led within 50 s of a reboot of the whole panel.

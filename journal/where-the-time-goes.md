@@ -164,7 +164,25 @@ and sharing takes 0.44, or nearly 5 cores more in all. A serving thread is then 
 
 **Deputies did take the store out of most fresh reads.** The leader's looks fell from 471 to 506 a second, to 103 to 118, and `LATEST` is now 7 to 12 ms behind a read of the past, where it was 37 to 38.
 
-**Why the newer build loses its leader was not traced.** Deputies, `MAXTS` and the wider log all differ, and no run parted them. Neither the nodes' logs nor the failures' error words were kept.
+**Those runs do not show why the newer build loses its leader.** Deputies, `MAXTS` and the wider log all differ, and no run parted them. Neither the nodes' logs nor the failures' error words were kept.
 A follower's mean read of the store took 113 to 129 ms, against 31, 90 and 40, but that may be the effect as well as the cause. The worst run of 0.4.0 failed 432,000 requests with no change of leader, so failovers need not explain all.
 
-Next: the same runs with `--deputies 0`, and with the logs, to learn why a leader that is only short of cores is replaced. Then copy less between peers, through owners of ranges.
+## Why does the lead move there?
+
+That is a question for a quiet machine of 32 cores, with the nodes' logs kept, with deputies and without.
+
+These are single runs of 40 s, far, with 5 million rows, 192 MiB of memory cache and 256 of disk, which share about as much as the full job. The host took 0.4 to 3 cores. No answer was wrong.
+
+| Build | Deputies | Changes of leader | Requests that failed | Gets that were dropped under way |
+| --- | --- | --- | --- | --- |
+| 2bb57ee3 | 2 | 2, 2 | 895,000, 786,000 | 291,000, 330,000 |
+| The same, with `NOTAFTER` | 2 | 1 | 653,000 | 98,000 |
+| 2bb57ee3 | 0 | 0, 0 | 5,000, 0 | 7,000, 0 |
+| 0.4.0 | 2 | 1 | 219 | 44,000 |
+| 0.4.0 | 0 | 0 | 0 | 0 |
+
+**The store's queue of new connections overflows.** The kernel counted 156,000 overflows in the first two runs. In the three with deputies of 2bb57ee3, the log stood still for seconds, followers stood for that reason, and their own claims could not reach the store either.
+The likely loop is this: a late peer is raced by a get, the get that loses is dropped with its connection, and `blob_server`, which accepts on one thread, falls behind the new ones. Then the log cannot connect.
+It came in all four runs with deputies and in none of three without, and costs the newer build far more. **Why deputies set it off is not known,** nor whether the uncapped copies of stalled requests feed it.
+
+Next: keep a dropped get's connection, bound the races with the store, and keep open connections for the log. Then copy less between peers, through owners of ranges.
