@@ -169,6 +169,9 @@ Over 200 threads were waiting in `start_renaming`: a file system renames between
 The cluster tests were stopped at a quarter of their way, so that run failed. Each such stage now has its own ext4, in memory (`.ci/on-own-disk`). The audits and fault runs keep the real disk.
 The rig's locks on ports lay in `TMPDIR`, so at first the stages took each other's ports. They now have a fixed place.
 
+The second run, at 2bb57ee3, failed in the test of power cuts. Its fake disk rebuilt each file as a copy, with a new inode, which no power cut does. Nodes now take that for a copied store.
+The fake keeps the inode, and the test is unchanged.
+
 ### Tests that raced a clock
 
 `Clock.gaining_at_most` stops a node's clock at a set time, which a quiet machine never reaches. It replaced the retries in five tests of late writes and of the drain. With sleeps of 1 to 14 s

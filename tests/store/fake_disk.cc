@@ -96,7 +96,8 @@ void Rebuild(const fs::path& notes, const std::string& inode, const fs::path& di
     if (is_directory) {
       Rebuild(notes, child, directory / name);
     } else if (std::ifstream(notes / child) >> size) {
-      fs::copy_file(notes / (child + ".bytes"), directory / name);
+      // A file keeps its inode, as on a real disk. A copy would look like a store that was moved.
+      fs::create_hard_link(notes / (child + ".bytes"), directory / name);
       fs::resize_file(directory / name, size);
     } else {
       std::ofstream(directory / name).flush();
