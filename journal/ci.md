@@ -172,6 +172,9 @@ The rig's locks on ports lay in `TMPDIR`, so at first the stages took each other
 The second run, at 2bb57ee3, failed in the test of power cuts. Its fake disk rebuilt each file as a copy, with a new inode, which no power cut does. Nodes now take that for a copied store.
 The fake keeps the inode, and the test is unchanged.
 
+The third, at b4fe8fec, failed in one test on MinIO: a crowd of large reads got `UNAVAILABLE` at a load of 250, as in two earlier runs at 340. It had passed in the run before. A starved MinIO is the likely cause, but that was not shown.
+The cluster tests on MinIO now wait for the other three, which adds about 8 minutes by estimate. The test is unchanged.
+
 ### Tests that raced a clock
 
 `Clock.gaining_at_most` stops a node's clock at a set time, which a quiet machine never reaches. It replaced the retries in five tests of late writes and of the drain. With sleeps of 1 to 14 s
