@@ -42,8 +42,9 @@ class LocalNode:
     def launch(self) -> None:
         """Does not wait for it to serve. It dies with the thread that calls this."""
         command = [*self._prefix, *serve_command(self.binary, **self.options)]
-        # In the caller's session, a paused node would get SIGHUP if the caller's shell exited.
-        self.process = spawn(command, self.log_file, start_new_session=True)
+        # In the caller's group, a paused node would get SIGHUP if the caller's shell exited. In a
+        # session of its own, Linux would give it as much CPU as the store and all tests together.
+        self.process = spawn(command, self.log_file, process_group=0)
 
     def log(self) -> str:
         return self.log_file.read_text(errors="replace")
