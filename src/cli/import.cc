@@ -22,6 +22,7 @@ struct Options {
   ClientOptions cluster;
   std::string path = "-";
   transfer::CsvOptions csv;
+  std::string encoding;
   std::string prefix;
   bool partial = false;
   bool quiet = false;
@@ -72,7 +73,8 @@ Task<Result<transfer::ImportReport>> ImportUntilSignal(std::vector<std::string> 
 
 Result<transfer::ImportReport> ImportRows(const Options& options, transfer::RowParser& parser) {
   ASSIGN_OR_RETURN(client::Credentials credentials, options.cluster.LoadCredentials());
-  ASSIGN_OR_RETURN(transfer::LineReader lines, transfer::LineReader::Open(options.path));
+  ASSIGN_OR_RETURN(transfer::LineReader lines,
+                   transfer::LineReader::Open(options.path, options.encoding));
   transfer::Batcher batcher(lines, parser, options.prefix);
   std::optional<client::ProgressBar> progress;
   if (!options.quiet) progress.emplace("Importing", "bytes", lines.file_bytes());
@@ -124,12 +126,29 @@ Action DefineImport(CLI::App& command) {
   command.add_option("file", options->path, "What to read; by default, standard input")
       ->type_name("FILE");
   AddClientOptions(command, options->cluster);
-  command.add_option("--key", options->csv.key_column, "Read CSV, with the keys in this column")
-      ->type_name("COLUMN");
+  command.add_option("--encoding", options->encoding, "The file's encoding, if it is not UTF-8")
+      ->type_name("NAME");
+  CLI::Option* key =
+      command
+          .add_option("--key", options->csv.key_column,
+                      "Read CSV, with the keys in this column, or in several, such as A,B")
+          ->type_name("COLUMN");
+  command
+      .add_option("--key-separator", options->csv.key_separator,
+                  "Put this between the cells of a key")
+      ->type_name("TEXT")
+      ->capture_default_str()
+      ->needs(key);
+  CLI::Option* columns = command
+                             .add_option("--columns", options->csv.columns,
+                                         "Name the columns of CSV that has no header")
+                             ->type_name("A,B,...")
+                             ->needs(key);
   command
       .add_option("--header-line", options->csv.header_line,
                   "The line of the CSV header; by default, the first that names the key column")
-      ->type_name("N");
+      ->type_name("N")
+      ->excludes(columns);
   const auto set_totals = [options](const std::string& word) {
     options->csv.totals = word == "skip" ? transfer::Totals::kSkip : transfer::Totals::kKeep;
   };

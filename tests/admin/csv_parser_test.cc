@@ -27,10 +27,11 @@ struct Outcome {
 };
 
 // What an import of the file would commit, and say. The key column is "id" unless one is given.
-Outcome Import(std::string_view file, CsvOptions options = {}) {
+Outcome Import(std::string_view file, CsvOptions options = {}, const std::string& encoding = "") {
   const Descriptor memory(memfd_create("csv", 0));
   EXPECT_EQ(write(memory.number(), file.data(), file.size()), std::ssize(file));
-  Result<LineReader> lines = LineReader::Open(fmt::format("/dev/fd/{}", memory.number()));
+  Result<LineReader> lines = LineReader::Open(fmt::format("/dev/fd/{}", memory.number()), encoding);
+  if (!lines.ok()) return {.error = lines.error().message};
   if (options.key_column.empty()) options.key_column = "id";
   CsvParser parser(options);
   const Batch batch = Batcher(*lines, parser, "").Next();
@@ -152,6 +153,7 @@ TEST(Csv, ALabelledRowAboveABadLineIsARowOrTheFirstError) {
 }
 
 TEST(Csv, ARowThatResemblesTheHeaderIsData) {
+  EXPECT_EQ(Keys("id,name\nde,German\nid,Indonesian\n"), "de,id");
   EXPECT_EQ(Keys("id\nIN\nID\nid\n"), "IN,ID,id");
   EXPECT_EQ(Keys("id,name\nID,Indonesia\nId,Freud\nname,name\n"), "ID,Id,name");
   EXPECT_EQ(Keys("id,country,port,kind\n2,ID,Jakarta,Port\n3,id,port,x\n"), "2,3");
@@ -170,6 +172,9 @@ TEST(Csv, AsksForTheHeadersLineIfTwoLinesCouldBeIt) {
            Case{"ID,A-456\nid,name\n1,x\n", 2, 2, "1"},
            Case{"Sorted by,id\n\nid,port\n1,Hull\n2,Hull\n", 3, 3, "1,2"},
            Case{"Sorted by,ID\nID,port\n1,Hull\n2,Hull\n", 2, 2, "1,2"},
+           Case{"Sorted by,id\nDate,2027-01-01\nid,port\n1,Oslo\n", 3, 3, "1"},
+           Case{"Sorted by,id,\nDate,2027-01-01,\nid,port,kg\n1,Oslo,3\n", 3, 3, "1"},
+           Case{"id,The number\nport,Where it goes\n\nid,port\n1,Oslo\n", 4, 4, "1"},
            Case{"Id,,\nid,a,b\n1,x,y\n", 2, 2, "1"},
            Case{"ID\n\nid;a\n1;x\n", 3, 3, "1"},
            Case{"id,name\nid,Indonesian\n", 2, 1, "id"},
@@ -192,6 +197,73 @@ TEST(Csv, FindsTheKeyColumnInAnyCaseOfAnyAlphabet) {
   EXPECT_EQ(Keys("RÉFÉRENCE;a\n1;x\n", {.key_column = "référence"}), "1");
   EXPECT_EQ(Keys("Шифр;a\n1;x\n", {.key_column = "шифр"}), "1");
   EXPECT_EQ(Keys("ΚΩΔΙΚΌΣ;a\n1;x\n", {.key_column = "κωδικός"}), "1");
+}
+
+TEST(Csv, SkipsTheRowNumbersThatPandasWritesAndNothingElse) {
+  const Outcome outcome = Import(",id,port\n0,7,Hull\n1,8,Oslo\nx,9,Rome\n");
+  EXPECT_EQ(outcome.rows, Import("id,port\n7,Hull\n8,Oslo\n").rows);
+  EXPECT_THAT(outcome.notes, ElementsAre(StartsWith("The first column has no name")));
+  EXPECT_THAT(outcome.error, StartsWith("line 4: column 1 holds 'x'"));
+}
+
+TEST(Csv, JoinsAKeyOfSeveralColumnsInTheOrderGiven) {
+  const char* file = "Places by country\ncountry;name;Place\nGB;Quay;NQY\nIE;Bay;N/Y\n";
+  EXPECT_EQ(Import(file, {.key_column = "country, place"}).rows,
+            (Rows{{"GB/NQY", R"({"name":"Quay"})"}, {"IE/N/Y", R"({"name":"Bay"})"}}));
+  EXPECT_EQ(Keys(file, {.key_column = "place,country", .key_separator = ":"}), "NQY:GB,N/Y:IE");
+  EXPECT_EQ(Keys(file, {.key_column = "country,place", .key_separator = ""}), "GBNQY,IEN/Y");
+  EXPECT_THAT(Import(file, {.key_column = "country,port"}).error, ContainsRegex("no column is"));
+  EXPECT_EQ(Keys("\"a,b\",a,b\n1,2,3\n", {.key_column = "a,b"}), "1");
+}
+
+TEST(Csv, TwoRowsGetOneKeyOnlyIfTheirCellsAreEqual) {
+  EXPECT_THAT(Import("a,b\nx,y/z\nx/y,z\n", {.key_column = "a,b"}).error,
+              ContainsRegex("^line 3: .*--key-separator"));
+  EXPECT_THAT(Import("a,b\nx,:y\nx:,y\n", {.key_column = "a,b", .key_separator = "::"}).error,
+              ContainsRegex("^line 3: .*--key-separator"));
+  EXPECT_EQ(Import("a,b\nx,\n", {.key_column = "a,b"}).error,
+            "line 2: the key column 'b' is empty");
+}
+
+TEST(Csv, AFileWithNoHeaderTakesTheNamesGiven) {
+  const CsvOptions named{.columns = "id,status,note"};
+  for (const char* delimiter : {",", ";", "\t", "|"}) {
+    const std::string table = Table(delimiter);
+    Rows rows = Import(table).rows;
+    EXPECT_EQ(Import("\n" + table.substr(table.find('7')), named).rows, rows);
+    rows.erase("7");
+    EXPECT_EQ(Import(table.substr(table.find('8')), named).rows, rows);
+  }
+  EXPECT_EQ(Keys("id,x,y\n", named), "id");
+  EXPECT_THAT(Import(Table(), named).error, StartsWith("line 1: this has the names of --columns"));
+  EXPECT_EQ(Import("1,x\n", named).error, "line 1: --columns has 3 columns, and this row has 2");
+  EXPECT_EQ(Import("1,x\n", {.columns = "a,b"}).error, "in --columns, no column is named 'id'");
+}
+
+TEST(Csv, ReadsAnyEncodingThatIconvKnows) {
+  EXPECT_EQ(Import("id\r\nZo\xeb\r\n\x80\r\n", {}, "windows-1252").keys, "Zoë,€");
+  EXPECT_EQ(Import(std::string("\xff\xfei\0d\0\r\0\n\0\x16\x04", 12), {}, "UTF-16").keys, "Ж");
+  EXPECT_EQ(Import("id\nHa", {}, "windows-1258").keys, "Ha");  // Its last letter awaits an accent.
+  EXPECT_THAT(Import("id\n", {}, "Morse").error, StartsWith("no encoding is named 'Morse'"));
+}
+
+TEST(Csv, ACharacterMayStraddleTwoReadsOfTheFile) {
+  std::string file = "id,a\n12,x";
+  std::string text = "x";
+  for (int i = 0; i < 100'000; ++i) {
+    file += "\x93\xfa";
+    text += "日";
+  }
+  EXPECT_TRUE(Import(file, {}, "SHIFT_JIS").rows["12"] == R"({"a":")" + text + "\"}");
+}
+
+TEST(Csv, BytesThatTheEncodingLacksStopItAtTheirLine) {
+  const Outcome unknown = Import("id\n1\n2\x81\n3\n", {}, "windows-1252");
+  EXPECT_EQ(unknown.keys, "1");
+  EXPECT_EQ(unknown.error, "line 3: this is not windows-1252 text: the byte 0x81 is no character");
+  const Outcome cut = Import("id\n1\n2\x93", {}, "SHIFT_JIS");
+  EXPECT_EQ(cut.keys, "1");
+  EXPECT_THAT(cut.error, ContainsRegex("^line 3: .* cut off"));
 }
 
 TEST(Csv, AFileOfOneColumnIsAListOfKeys) {
@@ -238,7 +310,8 @@ TEST(Csv, AFileThatIsNoTableOfThatKeyStoresNothing) {
            {"", "line 1: there is no header"},
            {"id,a,a\n", "line 1: two columns are named 'a'"},
            {"ID,Id\n", "line 1: two columns are named 'id' but for case"},
-           {",id\n0,7\n", "line 2: column 1 holds '0', but has no name"},
+           {",id\nx,7\n", "line 2: column 1 holds 'x', but has no name"},
+           {"id,,a\n7,0,x\n", "line 2: column 2 holds '0', but has no name"},
            {R"({"key":"a","value":"1"})", "line 1: this looks like JSON Lines"},
            {std::string("\xff\xfei\0d\0", 6), "line 1: this is not UTF-8 text"},
            {"| id | a |\n|:--|--:|\n| 1 | x |\n", "line 2: .* printed table"},

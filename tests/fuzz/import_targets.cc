@@ -49,7 +49,7 @@ void CheckTableOf(const Inputs& cells) {
   std::string file = "id,note\n";
   std::map<std::string, nlohmann::json> meant;
   for (size_t i = 0; i + 1 < cells.size(); i += 2) {
-    const transfer::CsvHeader header{.names = {"id", "note"}};
+    const transfer::CsvHeader header{.names = {"id", "note"}, .key_indexes = {0}};
     if (cells[i].empty() || header.IsRepeatedBy({&cells[i], 2})) continue;
     file += quote(cells[i]) + "," + quote(cells[i + 1]) + "\n";
     meant[cells[i]] = {{"note", cells[i + 1]}};

@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include "admin/transfer/line_reader.h"
 #include "admin/transfer/text.h"
@@ -24,11 +25,66 @@ bool SameName(const std::string& one, const std::string& other) {
   return EqualsInAnyCase(trimmed(one), trimmed(other));
 }
 
+bool HasName(Cells cells, const std::string& name) {
+  return std::ranges::any_of(cells, std::bind_front(SameName, std::cref(name)));
+}
+
+// The columns that `key` asks of a header with these cells. A column's own name may hold a comma.
+std::vector<std::string> KeyNames(Cells cells, const std::string& key) {
+  if (HasName(cells, key)) return {key};
+  return absl::StrSplit(key, ',', absl::SkipWhitespace());
+}
+
+bool HasKey(Cells cells, const std::string& key) {
+  const std::vector<std::string> names = KeyNames(cells, key);
+  return !names.empty() && std::ranges::all_of(names, std::bind_front(HasName, cells));
+}
+
 }  // namespace
 
+Result<CsvHeader> CsvHeader::Of(Cells cells, const std::string& key) {
+  CsvHeader header;
+  std::vector<std::string>& names = header.names;
+  absl::flat_hash_set<std::string> seen;
+  for (const std::string& cell : WithoutEmptyEnd(cells)) {
+    const std::string& name = names.emplace_back(absl::StripAsciiWhitespace(cell));
+    if (!name.empty() && !seen.insert(name).second) {
+      return MakeError(ErrorCode::kInvalid, "two columns are named {}", Quoted(name));
+    }
+  }
+  if (!HasKey(names, key)) {
+    return MakeError(ErrorCode::kInvalid, "no column is named {}", Quoted(key));
+  }
+  for (const std::string& wanted : KeyNames(names, key)) {
+    auto column = std::ranges::find(names, wanted);
+    if (column == names.end()) {
+      const auto names_it = std::bind_front(SameName, wanted);
+      if (std::ranges::count_if(names, names_it) > 1) {
+        return MakeError(ErrorCode::kInvalid,
+                         "two columns are named {} but for case. Give --key as it is here",
+                         Quoted(wanted));
+      }
+      column = std::ranges::find_if(names, names_it);
+    }
+    header.key_indexes.push_back(column - names.begin());
+  }
+  return header;
+}
+
+char DelimiterOf(std::string_view first_line, size_t columns) {
+  std::optional<char> unfinished;
+  for (const char delimiter : kDelimiters) {
+    CsvSplitter splitter(delimiter);
+    const Result<bool> whole = splitter.Feed(first_line, 1);
+    if (!whole.ok()) continue;
+    if (*whole && splitter.cells().size() == columns) return delimiter;
+    if (!*whole && !unfinished) unfinished = delimiter;
+  }
+  return unfinished.value_or(',');
+}
+
 bool CsvHeader::IsRepeatedBy(Cells cells) const {
-  return std::ranges::any_of(cells, std::bind_front(SameName, std::cref(key_name()))) &&
-         std::ssize(names) - std::ranges::count(names, "") > 1 &&
+  return HasName(cells, key_name()) && std::ssize(names) - std::ranges::count(names, "") > 1 &&
          std::ranges::is_permutation(WithoutEmptyEnd(cells), names, SameName);
 }
 
@@ -49,7 +105,12 @@ Result<std::optional<CsvHeader>> HeaderFinder::Feed(std::string_view text, uint6
     if (line - given_line_ < kSearchedLines) return std::nullopt;
     return NoHeader();
   }
-  ASSIGN_OR_RETURN(CsvHeader header, MakeHeader(reading->splitter));
+  const CsvSplitter& splitter = reading->splitter;
+  Result<CsvHeader> named = CsvHeader::Of(splitter.cells(), key_column_);
+  if (!named.ok()) return BadLine(splitter.first_line(), "{}", named.error().message);
+  CsvHeader header = *std::move(named);
+  header.delimiter = splitter.delimiter();
+  header.line = splitter.first_line();
   if (given_line_ == 0 && reading->above.Fits(header.names.size())) {
     return BadLine(header.line,
                    "this is the first line with {}, but it may be data, since the line above has "
@@ -71,7 +132,7 @@ const HeaderFinder::Reading* HeaderFinder::Split(std::string_view text, uint64_t
     const Cells cells = WithoutEmptyEnd(splitter.cells());
     const size_t filled = cells.size() - std::ranges::count(cells, "");
     reading.above = std::exchange(reading.last, {splitter.cells().size(), cells.size(), filled});
-    if (std::ranges::any_of(cells, std::bind_front(SameName, key_column_))) {
+    if (HasKey(cells, key_column_)) {
       if (best == nullptr || reading.last.cells > best->last.cells) best = &reading;
     } else if (cells.size() > widest_.size()) {
       widest_.assign(cells.begin(), cells.end());
@@ -79,29 +140,6 @@ const HeaderFinder::Reading* HeaderFinder::Split(std::string_view text, uint64_t
     }
   }
   return best;
-}
-
-Result<CsvHeader> HeaderFinder::MakeHeader(const CsvSplitter& splitter) const {
-  CsvHeader header{.delimiter = splitter.delimiter(), .line = splitter.first_line()};
-  std::vector<std::string>& names = header.names;
-  absl::flat_hash_set<std::string> seen;
-  for (const std::string& cell : WithoutEmptyEnd(splitter.cells())) {
-    const std::string& name = names.emplace_back(absl::StripAsciiWhitespace(cell));
-    if (!name.empty() && !seen.insert(name).second) {
-      return BadLine(header.line, "two columns are named {}", Quoted(name));
-    }
-  }
-  auto key = std::ranges::find(names, key_column_);
-  if (key == names.end()) {
-    const auto names_key = std::bind_front(SameName, key_column_);
-    if (std::ranges::count_if(names, names_key) > 1) {
-      return BadLine(header.line, "two columns are named {} but for case. Give --key as it is here",
-                     Quoted(key_column_));
-    }
-    key = std::ranges::find_if(names, names_key);
-  }
-  header.key_index = key - names.begin();
-  return header;
 }
 
 Error HeaderFinder::NoHeader() const {

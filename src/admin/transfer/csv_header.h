@@ -12,20 +12,28 @@ namespace varve::transfer {
 inline constexpr std::string_view kDelimiters = ",;\t|";
 
 struct CsvHeader {
-  const std::string& key_name() const { return names[key_index]; }
+  // Fails if two columns have one name, or the key's are not all there. `key` is one column's name,
+  // or else several with commas between them.
+  static Result<CsvHeader> Of(Cells cells, const std::string& key);
+
+  size_t key_index() const { return key_indexes.front(); }
+  const std::string& key_name() const { return names[key_index()]; }
   // Whether the record holds just these names, in any order and case. One name alone could be a
   // key, so a header of one column is never repeated.
   bool IsRepeatedBy(Cells cells) const;
 
   std::vector<std::string> names;  // Without blanks around them, or unnamed columns at the end.
-  size_t key_index = 0;
+  std::vector<size_t> key_indexes;
   char delimiter = ',';
-  uint64_t line = 0;
+  uint64_t line = 0;  // Zero if the user gave the names.
 };
 
-// Finds a CSV file's header, and with it the delimiter. The header is the first record with a cell
-// that names the key column, in any case. What lies above it is a title, so it fails if the record
-// just above has the shape of a row.
+// The delimiter that splits a file's first row into so many cells, or else a comma.
+char DelimiterOf(std::string_view first_line, size_t columns);
+
+// Finds a CSV file's header, and with it the delimiter. The header is the first record with cells
+// that name the key's columns, in any case. What lies above it is a title, so it fails if the
+// record just above has the shape of a row.
 class HeaderFinder {
  public:
   // If `given_line` is not zero, the header starts there, whatever is above it.
@@ -57,7 +65,6 @@ class HeaderFinder {
 
   // The reading in which this line ends the widest record that names the key column, or null.
   const Reading* Split(std::string_view text, uint64_t line);
-  Result<CsvHeader> MakeHeader(const CsvSplitter& splitter) const;
 
   const std::string key_column_;
   const uint64_t given_line_;

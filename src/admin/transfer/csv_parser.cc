@@ -1,8 +1,9 @@
 #include "admin/transfer/csv_parser.h"
 
 #include <algorithm>
+#include <utility>
 
-#include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include "admin/transfer/line_reader.h"
@@ -10,6 +11,15 @@
 
 namespace varve::transfer {
 namespace {
+
+// How many lines of notes are allowed for, above a header that the first of them resembles.
+constexpr uint64_t kNoteRows = 10;
+
+bool HasDigit(const std::string& cell) { return std::ranges::any_of(cell, absl::ascii_isdigit); }
+
+bool IsRowNumber(const std::string& cell) {
+  return !cell.empty() && std::ranges::all_of(cell, absl::ascii_isdigit);
+}
 
 // The label may have a remark, as in "Total (2 rows)". SUM in capitals is a place's code.
 bool IsTotalsLabel(const std::string& cell) {
@@ -47,22 +57,34 @@ CsvParser::CsvParser(CsvOptions options)
     : options_(std::move(options)), finder_(options_.key_column, options_.header_line) {}
 
 Status CsvParser::Parse(std::string_view text, uint64_t line, FileRows& rows) {
-  if (!splitter_) {
+  if (!splitter_ && !options_.columns.empty()) {
+    if (text.empty()) return kOk;
+    ASSIGN_OR_RETURN(CsvHeader header, NameColumns(text));
+    Begin(std::move(header));
+  } else if (!splitter_) {
     ASSIGN_OR_RETURN(std::optional<CsvHeader> header, finder_.Feed(text, line));
     if (header) Begin(*std::move(header));
     return kOk;
   }
   const Result<bool> whole = Split(text, line);
-  if (whole.ok() && (!*whole || WithoutEmptyEnd(splitter_->cells()).empty())) return kOk;
+  if (whole.ok() && !*whole) return kOk;
+  if (whole.ok() && WithoutEmptyEnd(splitter_->cells()).empty()) {
+    after_gap_ = true;
+    return kOk;
+  }
   RETURN_IF_ERROR(Release(rows));
   if (!whole.ok()) return whole.error();
 
   const Cells cells = splitter_->cells();
   const uint64_t first_line = splitter_->first_line();
   RETURN_IF_ERROR(CheckHeaderAgainst(cells, text, first_line));
-  first_row_ = false;
+  after_gap_ = false;
+  if (rows_++ == 0 && header_.names.front().empty() && IsRowNumber(cells.front())) {
+    numbered_ = true;
+    notes_.emplace_back("The first column has no name, and numbers the rows. It was skipped.");
+  }
   Result<FileRow> row = MakeRow(cells, first_line);
-  if (const std::string* label = TotalsLabel(cells, header_.key_index);
+  if (const std::string* label = TotalsLabel(cells, header_.key_index());
       label != nullptr && options_.totals != Totals::kKeep) {
     held_ = {std::move(row), *label, first_line};
     return kOk;
@@ -71,7 +93,7 @@ Status CsvParser::Parse(std::string_view text, uint64_t line, FileRows& rows) {
 }
 
 Status CsvParser::Finish(FileRows& rows) {
-  if (!splitter_) return finder_.NoHeader();
+  if (!splitter_) return options_.columns.empty() ? Status(finder_.NoHeader()) : kOk;
   if (splitter_->open()) RETURN_IF_ERROR(Release(rows));
   if (!held_) return splitter_->Finish();
   if (options_.totals == Totals::kStop) {
@@ -92,6 +114,19 @@ Status CsvParser::Release(FileRows& rows) {
   return Append(std::move(row), rows);
 }
 
+Result<CsvHeader> CsvParser::NameColumns(std::string_view first_line) const {
+  CsvSplitter names(',');
+  const Result<bool> whole = names.Feed(options_.columns, 1);
+  if (!whole.ok() || !*whole) {
+    return Error{ErrorCode::kInvalid, "in --columns, a quote is out of place"};
+  }
+  Result<CsvHeader> header = CsvHeader::Of(names.cells(), options_.key_column);
+  if (!header.ok())
+    return MakeError(ErrorCode::kInvalid, "in --columns, {}", header.error().message);
+  header->delimiter = DelimiterOf(first_line, names.cells().size());
+  return header;
+}
+
 void CsvParser::Begin(CsvHeader header) {
   header_ = std::move(header);
   splitter_ = std::make_unique<CsvSplitter>(header_.delimiter);
@@ -101,10 +136,14 @@ void CsvParser::Begin(CsvHeader header) {
     AppendJsonString(label, name);
     label += ':';
   }
+  for (const size_t column : header_.key_indexes) labels_[column].clear();
+  header_place_ =
+      header_.line == 0 ? "--columns" : fmt::format("the header on line {}", header_.line);
   if (header_.line > 1) {
     notes_.push_back(
         fmt::format("The header was on line {}. What is above it was skipped.", header_.line));
-  } else if (header_.key_name() != options_.key_column) {
+  } else if (header_.line == 1 && header_.key_indexes.size() == 1 &&
+             header_.key_name() != options_.key_column) {
     notes_.push_back(fmt::format("The header was on line 1, with {} for {}.",
                                  Quoted(header_.key_name()), Quoted(options_.key_column)));
   }
@@ -130,17 +169,15 @@ Result<bool> CsvParser::Split(std::string_view text, uint64_t line) {
 
 Status CsvParser::CheckHeaderAgainst(Cells cells, std::string_view text, uint64_t line) const {
   if (header_.IsRepeatedBy(cells)) {
-    return BadLine(line,
-                   "this has the names of the header on line {} again. If files were joined, "
-                   "import each by itself",
-                   header_.line);
+    return BadLine(line, "this has the names of {} again. {}", header_place_,
+                   header_.line == 0 ? "Leave that out for a file that has a header"
+                                     : "If files were joined, import each by itself");
   }
-  if (first_row_ && IsUnderline(text)) {
+  if (rows_ == 0 && IsUnderline(text)) {
     return BadLine(line, "this underlines the header, as in a printed table. Save that as CSV");
   }
-  if (options_.header_line != 0) return kOk;
-  const bool names_key = first_row_ && (absl::c_linear_search(cells, options_.key_column) ||
-                                        absl::c_linear_search(cells, header_.key_name()));
+  if (options_.header_line != 0 || header_.line == 0) return kOk;
+  const bool names_key = MayBeHeader(cells);
   const bool is_wider = header_.names.size() == 1 && text.find('"') == std::string_view::npos &&
                         cells.front().find_first_of(kDelimiters) != std::string::npos;
   if (!names_key && !is_wider) return kOk;
@@ -150,20 +187,53 @@ Status CsvParser::CheckHeaderAgainst(Cells cells, std::string_view text, uint64_
                  names_key ? "names the key column too" : "may have several columns", header_.line);
 }
 
+bool CsvParser::MayBeHeader(Cells cells) const {
+  if (rows_ >= kNoteRows) return false;
+  const auto name = std::ranges::find_if(cells, [this](const std::string& cell) {
+    return cell == options_.key_column || cell == header_.key_name();
+  });
+  if (name == cells.end()) return false;
+  if (rows_ == 0) return true;
+  // Where the key is, as `id` is among the codes of languages, it takes a gap above to be in doubt.
+  const bool is_key = std::cmp_equal(name - cells.begin(), header_.key_index());
+  return (after_gap_ || !is_key) && WithoutEmptyEnd(cells).size() > 1 &&
+         std::ranges::none_of(cells, HasDigit);
+}
+
+Result<std::string> CsvParser::MakeKey(Cells cells, uint64_t line) const {
+  const std::string& separator = options_.key_separator;
+  std::string key;
+  for (size_t left = header_.key_indexes.size(); const size_t column : header_.key_indexes) {
+    const std::string& name = header_.names[column];
+    if (cells[column].empty()) return BadLine(line, "the key column {} is empty", Quoted(name));
+    const size_t start = key.size();
+    key += cells[column];
+    if (--left == 0 || separator.empty()) continue;
+    key += separator;
+    if (key.find(separator, start) + separator.size() < key.size()) {
+      return BadLine(line,
+                     "the key column {} holds {}, so that two rows could get one key. Give another "
+                     "--key-separator",
+                     Quoted(name), Quoted(separator));
+    }
+  }
+  return key;
+}
+
 Result<FileRow> CsvParser::MakeRow(Cells cells, uint64_t line) const {
   if (cells.size() < header_.names.size() || WithoutEmptyEnd(cells).size() > header_.names.size()) {
-    return BadLine(line, "the header on line {} has {} columns, and this row has {}", header_.line,
+    return BadLine(line, "{} has {} columns, and this row has {}", header_place_,
                    header_.names.size(), cells.size());
   }
-  FileRow row{.key = cells[header_.key_index], .value = "{", .line = line};
-  if (row.key.empty())
-    return BadLine(line, "the key column {} is empty", Quoted(header_.key_name()));
+  FileRow row{.value = "{", .line = line};
+  ASSIGN_OR_RETURN(row.key, MakeKey(cells, line));
   for (size_t i = 0; i < header_.names.size(); ++i) {
-    if (i == header_.key_index || (labels_[i].empty() && cells[i].empty())) continue;
-    if (labels_[i].empty()) {
-      return BadLine(line, "column {} holds {}, but has no name in the header on line {}", i + 1,
-                     Quoted(cells[i]), header_.line);
+    if (i == 0 && numbered_ && IsRowNumber(cells[i])) continue;
+    if (header_.names[i].empty() && !cells[i].empty()) {
+      return BadLine(line, "column {} holds {}, but has no name in {}", i + 1, Quoted(cells[i]),
+                     header_place_);
     }
+    if (labels_[i].empty()) continue;
     if (row.value.size() > 1) row.value += ',';
     row.value += labels_[i];
     AppendJsonString(row.value, cells[i]);

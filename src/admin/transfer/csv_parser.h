@@ -15,13 +15,16 @@ namespace varve::transfer {
 enum class Totals : uint8_t { kStop, kSkip, kKeep };
 
 struct CsvOptions {
-  std::string key_column;
+  std::string key_column;  // Or several, with commas between them.
+  std::string key_separator = "/";
+  std::string columns;       // For a file with no header: the line that it would have, with commas.
   uint64_t header_line = 0;  // Zero to search for it.
   Totals totals = Totals::kStop;
 };
 
-// One column is the key, and the others make a JSON object of strings. Each record below the header
-// becomes a row or an error, unless it is empty, or is a last row of totals that is to be skipped.
+// Some columns are the key, and the others make a JSON object of strings. Each record below the
+// header becomes a row or an error, unless it is empty, or is a last row of totals that is to be
+// skipped.
 class CsvParser final : public RowParser {
  public:
   explicit CsvParser(CsvOptions options);
@@ -42,12 +45,17 @@ class CsvParser final : public RowParser {
     uint64_t line = 0;
   };
 
+  // For a file with no header.
+  Result<CsvHeader> NameColumns(std::string_view first_line) const;
   void Begin(CsvHeader header);
   // Whether this line ends a record.
   Result<bool> Split(std::string_view text, uint64_t line);
   // Fails if the record shows that the header was a title, or that this is not one table of CSV.
   // `text` is the record's last line.
   Status CheckHeaderAgainst(Cells cells, std::string_view text, uint64_t line) const;
+  // Whether the record may be the real header, below notes of which the first names the key column.
+  bool MayBeHeader(Cells cells) const;
+  Result<std::string> MakeKey(Cells cells, uint64_t line) const;
   Result<FileRow> MakeRow(Cells cells, uint64_t line) const;
 
   const CsvOptions options_;
@@ -56,9 +64,13 @@ class CsvParser final : public RowParser {
 
   std::unique_ptr<CsvSplitter> splitter_;  // Null until the header is found.
   CsvHeader header_;
-  std::vector<std::string> labels_;  // Each column's name as `"name":`, or empty if it has none.
+  std::string header_place_;  // For messages.
+  // Each column's name as `"name":`, or empty if it has none or is part of the key.
+  std::vector<std::string> labels_;
   size_t row_like_lines_ = 0;  // Those of this record that have the delimiters of a whole row.
-  bool first_row_ = true;
+  uint64_t rows_ = 0;
+  bool after_gap_ = false;  // The record before this one was empty.
+  bool numbered_ = false;   // The first column has no name, and numbers the rows, as in pandas.
   std::optional<Held> held_;
 };
 

@@ -21,24 +21,30 @@ constexpr int kSignalMilliseconds = 200;
 
 Error NotUtf8(uint64_t line, std::string_view text, size_t place) {
   if (text[place] == '\0') {
-    return BadLine(line, "byte {} is a NUL. Remove it or, if the file is UTF-16, save it as UTF-8",
+    return BadLine(line,
+                   "byte {} is a NUL. Remove it or, if the file is UTF-16, give --encoding UTF-16",
                    place + 1);
   }
   return BadLine(line,
-                 "this is not UTF-8 text: byte {} is 0x{:02x}. Save the file as UTF-8 text, or "
-                 "convert it with iconv",
+                 "this is not UTF-8 text: byte {} is 0x{:02x}. Name the file's encoding, as in "
+                 "--encoding WINDOWS-1252",
                  place + 1, static_cast<uint8_t>(text[place]));
 }
 
 }  // namespace
 
-Result<LineReader> LineReader::Open(const std::string& path) {
+Result<LineReader> LineReader::Open(const std::string& path, const std::string& encoding) {
+  std::optional<Decoder> decoder;
+  if (!encoding.empty()) {
+    ASSIGN_OR_RETURN(decoder, Decoder::From(encoding));
+  }
   Descriptor file(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat facts{};
   if (!file.valid() || fstat(file.number(), &facts) != 0) {
     return MakeError(ErrorCode::kInvalid, "cannot read {}: {}", path, SystemMessage());
   }
-  return LineReader(std::move(file), S_ISREG(facts.st_mode) ? facts.st_size : 0);
+  return LineReader(std::move(file), S_ISREG(facts.st_mode) ? facts.st_size : 0,
+                    std::move(decoder));
 }
 
 Result<std::optional<std::string_view>> LineReader::Next(bool within_row) {
@@ -77,18 +83,31 @@ Result<size_t> LineReader::MeasureLine() {
 }
 
 Status LineReader::Fill() {
+  buffer_.erase(0, std::exchange(start_, 0));
+  for (const size_t kept = buffer_.size(); buffer_.size() == kept && !ended_;) {
+    if (!decoded_.ok()) return BadLine(line_ + 1, "{}", decoded_.error().message);
+    RETURN_IF_ERROR(ReadPiece());
+  }
+  return kOk;
+}
+
+Status LineReader::ReadPiece() {
   std::array<pollfd, 2> awaited{
       {{.fd = file_.number(), .events = POLLIN}, {.fd = interrupt_.number(), .events = POLLIN}}};
   poll(awaited.data(), awaited.size(), -1);
   if (awaited[1].revents != 0) return BadLine(line_ + 1, "the import has stopped");
-  buffer_.erase(0, start_);
-  dropped_bytes_ += std::exchange(start_, 0);
   const size_t kept = buffer_.size();
   buffer_.resize(kept + kReadBytes);
   const ssize_t got = read(file_.number(), &buffer_[kept], kReadBytes);
   if (got < 0) return BadLine(line_ + 1, "cannot read it: {}", SystemMessage());
   buffer_.resize(kept + got);
-  ended_ = got == 0;
+  read_bytes_ += got;
+  if (decoder_) {
+    const std::string piece = buffer_.substr(kept);
+    buffer_.resize(kept);
+    decoded_ = decoder_->Decode(piece, buffer_);
+  }
+  ended_ = got == 0 && decoded_.ok();
   if (ended_ && kept > 0 && file_bytes_ == 0) poll(&awaited[1], 1, kSignalMilliseconds);
   return kOk;
 }
