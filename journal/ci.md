@@ -175,6 +175,20 @@ The fake keeps the inode, and the test is unchanged.
 The third, at b4fe8fec, failed in one test on MinIO: a crowd of large reads got `UNAVAILABLE` at a load of 250, as in two earlier runs at 340. It had passed in the run before. A starved MinIO is the likely cause, but that was not shown.
 The cluster tests on MinIO now wait for the other three, which adds about 8 minutes by estimate. The test is unchanged.
 
+### Why stores starved
+
+The fourth run, at 3d1d9db4, failed in one test too: under TSan, `blob_server` gave a load of documents no answer in time. So moving MinIO had cured one case, and not the cause.
+
+Linux's autogroups share the CPU between sessions first, and between a session's threads only then. The rig gave each node a session, so that a paused one would get no SIGHUP.
+Every store, every test and all the linters lay in one more session, and together had the weight of a single node. `SCHED_IDLE` ranks threads only within their group, so it had not helped.
+
+| CPU seconds that a spinning process got in 3 s: least and median | 40 "nodes" | 24 "stores" | 32 under `SCHED_IDLE` |
+| --- | --- | --- | --- |
+| Each node in a session of its own | 1.54, 2.75 | 0.22, 0.73 | 0.02, 0.05 |
+| Each in a process group of its own | 0.83, 1.18 | 0.88, 1.43 | 0.03, 0.16 |
+
+A process group keeps SIGHUP away just as well, so nodes now get that. The audits and fault runs have cores of their own, and are unchanged. That this caused the two failures is inferred: neither was reproduced.
+
 ### Tests that raced a clock
 
 `Clock.gaining_at_most` stops a node's clock at a set time, which a quiet machine never reaches. It replaced the retries in five tests of late writes and of the drain. With sleeps of 1 to 14 s

@@ -30,3 +30,11 @@ Printed tables must be saved as CSV.
 
 **Checked** on three samples saved in 170 ways. Each gave the clean result, the cells and columns as typed, or a message with its line.
 The parser's cases moved from end-to-end tests to `tests/admin`, where they need no cluster and take under 0.1 s.
+
+## Options in place of guesses
+
+| Need | Decision |
+| --- | --- |
+| A key of several columns | Joined by `/`. Escaping a `/` in a cell would make keys that nobody can type, and ignoring it could merge two rows, so it is an error, with `--key-separator` as the way out. |
+| pandas's unnamed first column | Skipped, with a note, while it holds whole numbers. Labels there may be data, so they stay an error. |
+| Another encoding | Named by the user and given to iconv. Nothing is detected, since most bytes are valid in several. |

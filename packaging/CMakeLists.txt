@@ -8,6 +8,7 @@ install(FILES ../tests/audit/promises.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/tes
         COMPONENT program)
 install(DIRECTORY ../clients/python/examples DESTINATION ${CMAKE_INSTALL_DOCDIR}/clients/python
         COMPONENT program PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY deploy TYPE DOC COMPONENT program)
 
 # These name absolute paths and a system user, so only the Debian package has them.
 install(FILES varve.service DESTINATION /lib/systemd/system COMPONENT service EXCLUDE_FROM_ALL)
