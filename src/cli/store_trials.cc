@@ -31,7 +31,8 @@ Task<Status> TryKey(Store& store, std::string probe) {
   co_return kOk;
 }
 
-// A key comes only from the environment, so a restart helps only once its source has changed.
+// Other sources give a running node a new key. One in variables takes a restart, which helps only
+// once their file has changed.
 Task<Status> OutwaitRefusal(Store& store, std::function<bool()> key_renewed) {
   // One name serves, since the key may be unable to delete it.
   const std::string probe = fmt::format("{}{:016x}", kProbePrefix, Executor::Current().Random());
@@ -40,7 +41,8 @@ Task<Status> OutwaitRefusal(Store& store, std::function<bool()> key_renewed) {
     if (tried.ok() || store.TakeRefusal() != Refusal::kKey) co_return kOk;
     key_refusals.Add();
     if (Now() >= began + kRefusalPatience && key_renewed()) co_return tried;
-    spdlog::warn("{}. To take up a new key, restart this node", tried.error().message);
+    spdlog::warn("{}. To take up a new key from variables, restart this node",
+                 tried.error().message);
   }
 }
 

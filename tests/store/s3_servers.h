@@ -34,6 +34,8 @@ struct S3Variables {
   explicit S3Variables(const std::string& url) : endpoint("AWS_ENDPOINT_URL", url) {}
 
   Variable endpoint;
+  Variable own_endpoint{"AWS_ENDPOINT_URL_S3", ""};
+  Variable ignores_endpoints{"AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", ""};
   Variable access_key{"AWS_ACCESS_KEY_ID", kAccessKey};
   Variable secret_key{"AWS_SECRET_ACCESS_KEY", kSecretKey};
   Variable token{"AWS_SESSION_TOKEN", ""};

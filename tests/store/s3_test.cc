@@ -32,7 +32,7 @@ Result<S3Settings> Parse(std::string_view url, std::map<std::string, std::string
 }
 
 std::string UrlOf(const Result<S3Settings>& settings) {
-  return Sign(*settings, {.method = "GET", .key = settings->prefix + "cluster"}, {}).url;
+  return Sign(*settings, {}, {.method = "GET", .key = settings->prefix + "cluster"}, {}).url;
 }
 
 TEST(S3Settings, AddressingFollowsTheEndpointAndTheBucketsName) {
@@ -50,6 +50,18 @@ TEST(S3Settings, TheDefaultRegionAndItsPartitionChooseTheHost) {
   EXPECT_EQ(UrlOf(Parse("s3://b", {{"AWS_DEFAULT_REGION", "cn-north-1"}})),
             "https://b.s3.cn-north-1.amazonaws.com.cn/cluster");
   EXPECT_EQ(Parse("s3://b", {{"AWS_DEFAULT_REGION", "x"}, {"AWS_REGION", "y"}})->region, "y");
+}
+
+TEST(S3Settings, AmazonsEndpointVariablesChooseTheHost) {
+  std::map<std::string, std::string> set = {{"AWS_USE_FIPS_ENDPOINT", "true"}};
+  EXPECT_EQ(UrlOf(Parse("s3://b", set)), "https://b.s3-fips.us-east-1.amazonaws.com/cluster");
+  set["AWS_USE_DUALSTACK_ENDPOINT"] = "true";
+  EXPECT_EQ(Parse("s3://b", set)->host, "b.s3-fips.dualstack.us-east-1.amazonaws.com");
+  EXPECT_TRUE(Parse("s3://b", set)->host_is_amazons);
+  set = {{"AWS_ENDPOINT_URL", "http://all"}, {"AWS_ENDPOINT_URL_S3", "http://own"}};
+  EXPECT_EQ(UrlOf(Parse("s3://b", set)), "http://own/b/cluster");
+  set["AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"] = "true";
+  EXPECT_EQ(Parse("s3://b", set)->host, "b.s3.us-east-1.amazonaws.com");
 }
 
 ServerKind KindOf(const std::string& name, std::map<std::string, std::string> variables) {
@@ -126,6 +138,24 @@ TEST(S3, APolicysDenialIsNotBlamedOnMissingPermissions) {
   EXPECT_THAT(Message(Connect().Create("a", "b")), HasSubstr("x-amz-server-side-encryption"));
 }
 
+TEST(S3, ADenialByKmsNamesItsPermissions) {
+  const MockS3 server(Script{{403,
+                              "<Error><Code>AccessDenied</Code><Message>not authorized to "
+                              "perform: kms:GenerateDataKey</Message></Error>"}});
+  EXPECT_THAT(Message(Connect().Create("a", "b")), HasSubstr("kms:Decrypt"));
+}
+
+TEST(S3Answer, MiniosOwnApiCanRejectAKey) {
+  const auto rejects = [](const char* body) {
+    return S3Answer::Read(*Parse("s3://b"), {.method = "GET", .server_path = "/minio/admin"},
+                          HttpResponse{403, Bytes(body)})
+        .rejects_key();
+  };
+  EXPECT_TRUE(rejects(R"({"Code":"InvalidAccessKeyId"})"));
+  EXPECT_FALSE(rejects(R"({"Code":"AccessDenied"})"));
+  EXPECT_FALSE(rejects("<html>"));
+}
+
 Response DeniedByMinio() {
   Response denied = Response::Failure(403, "AccessDenied");
   denied.server = "MinIO";
@@ -174,18 +204,16 @@ TEST(S3Settings, BadSettingsAreNamed) {
 }
 
 TEST(S3Signer, MatchesAmazonsWorkedExamples) {
-  const S3Settings settings{.host = "examplebucket.s3.amazonaws.com",
-                            .region = "us-east-1",
-                            .access_key = "AKIAIOSFODNN7EXAMPLE",
-                            .secret_key = "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"};
+  const S3Settings settings{.host = "examplebucket.s3.amazonaws.com", .region = "us-east-1"};
+  const S3Key key{"AKIAIOSFODNN7EXAMPLE", "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"};
   const Timestamp then = Timestamp{} + 1'369'353'600s;
   const S3Request get{.method = "GET", .key = "test.txt", .headers = {{"range", "bytes=0-9"}}};
   EXPECT_THAT(
-      Sign(settings, get, then).headers,
+      Sign(settings, key, get, then).headers,
       Contains(EndsWith("f0e8bdb87c964420e857bd35b5d6ed310bd44f0170aba48dd91039c6036bdb41")));
   const S3Request list{.method = "GET", .query = {{"max-keys", "2"}, {"prefix", "J"}}};
   EXPECT_THAT(
-      Sign(settings, list, then).headers,
+      Sign(settings, key, list, then).headers,
       Contains(EndsWith("34b48302e7b5fa45bde8084f4b7868a86f0a534bc59db6670ed5711ef69dc6f7")));
 }
 

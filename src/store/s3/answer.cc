@@ -4,6 +4,7 @@
 #include <initializer_list>
 
 #include <absl/strings/match.h>
+#include <nlohmann/json.hpp>
 #include <pugixml.hpp>
 
 namespace varve {
@@ -11,6 +12,9 @@ namespace {
 
 // Our own code for a body that is not what S3 sends.
 constexpr const char* kNotS3 = "NotS3";
+// Our own codes for a key's source that refuses, and for one that may only be away.
+constexpr const char* kKeyWithheld = "KeyWithheld";
+constexpr const char* kKeyDelayed = "KeyDelayed";
 
 bool IsOneOf(std::string_view code, std::initializer_list<std::string_view> codes) {
   return std::ranges::find(codes, code) != codes.end();
@@ -26,7 +30,10 @@ bool IsFull(const S3Answer& answer) {
 }
 
 bool TokenIsBad(std::string_view code) {
-  return IsOneOf(code, {"ExpiredToken", "InvalidToken", "InvalidTokenId"});
+  return IsOneOf(code, {"ExpiredToken", "InvalidToken", "InvalidTokenId", "TokenRefreshRequired"});
+}
+bool KeyIsBad(std::string_view code) {
+  return TokenIsBad(code) || IsOneOf(code, {"InvalidAccessKeyId", "SignatureDoesNotMatch"});
 }
 bool BucketIsMissing(std::string_view code) {
   return IsOneOf(code, {"NoSuchBucket", "InvalidBucketName"});
@@ -42,6 +49,9 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
   const std::string endpoint = settings.scheme + "://" + settings.host;
   if (answer.http.status == 0) {
     return fmt::format("cannot reach the endpoint {} (AWS_ENDPOINT_URL)", endpoint);
+  }
+  if (const std::string& source = settings.keys->source().name; KeyIsBad(code) && !source.empty()) {
+    return fmt::format("the key from {} is wrong or has expired", source);
   }
   if (code == "InvalidAccessKeyId") return "the access key is unknown (AWS_ACCESS_KEY_ID)";
   if (code == "SignatureDoesNotMatch") return "the secret key is wrong (AWS_SECRET_ACCESS_KEY)";
@@ -63,6 +73,9 @@ std::string Advice(const S3Answer& answer, const S3Settings& settings) {
   if (code == "AccessDenied" && absl::StrContains(answer.message, "explicit deny")) {
     return "a policy denies this request. If it demands x-amz-server-side-encryption, which Varve "
            "does not send, exempt this key and rely on the bucket's default encryption";
+  }
+  if (code == "AccessDenied" && absl::StrContains(answer.message, "kms:")) {
+    return "the bucket uses SSE-KMS, so the access key needs kms:GenerateDataKey and kms:Decrypt";
   }
   if (code == "AccessDenied") {
     return "the access key needs s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket, or "
@@ -136,8 +149,13 @@ S3Answer S3Answer::Read(const S3Settings& settings, const S3Request& request,
   return answer;
 }
 
+S3Answer S3Answer::WithoutKey(const Error& error) {
+  return {.code = error.code == ErrorCode::kInvalid ? kKeyWithheld : kKeyDelayed,
+          .message = error.message};
+}
+
 bool S3Answer::passing() const {
-  if (ok() || IsFull(*this)) return false;
+  if (ok() || IsFull(*this) || code == kKeyWithheld) return false;
   // A 409 is a race with another request for the same key.
   return http.status == 0 || http.status == 200 || http.status == 408 || http.status == 409 ||
          throttled() || spoils_connection() || (http.status >= 500 && http.status != 501) ||
@@ -153,6 +171,15 @@ bool S3Answer::may_mean_lost_directory() const {
   return MayBeMinio(server_kind) && code == "AccessDenied";
 }
 
+bool S3Answer::rejects_key() const {
+  if (http.status / 100 != 4) return false;
+  if (!code.empty()) return KeyIsBad(code);
+  // MinIO's own API gives its errors as JSON.
+  const auto error = nlohmann::json::parse(http.body.view(), nullptr, /*allow_exceptions=*/false);
+  const auto name = error.find("Code");
+  return name != error.end() && name->is_string() && KeyIsBad(name->get<std::string>());
+}
+
 bool S3Answer::throttled() const { return http.status == 503 || asks_to_slow_down(); }
 
 // Each service behind S3 has its own words, and KMS sends its `ThrottlingException` in a 400.
@@ -166,10 +193,7 @@ bool S3Answer::asks_to_slow_down() const {
 bool S3Answer::spoils_connection() const { return code == "RequestTimeout" || http.status == 499; }
 
 Refusal S3Answer::refusal() const {
-  if (TokenIsBad(code) ||
-      IsOneOf(code, {"InvalidAccessKeyId", "SignatureDoesNotMatch", "AccessDenied"})) {
-    return Refusal::kKey;
-  }
+  if (KeyIsBad(code) || IsOneOf(code, {"AccessDenied", kKeyWithheld})) return Refusal::kKey;
   if (RegionIsWrong(code)) return Refusal::kRegion;
   return BucketIsMissing(code) ? Refusal::kBucket : Refusal::kNone;
 }
@@ -181,6 +205,7 @@ bool S3Answer::names_minio_version() const {
 }
 
 Error S3Answer::Explain(const S3Settings& settings, const S3Request& request) const {
+  if (IsOneOf(code, {kKeyWithheld, kKeyDelayed})) return {ErrorCode::kUnavailable, message};
   std::string detail = message;
   if (code == kNotS3) {
     detail = fmt::format("HTTP {} {}", http.status, Quoted(http.body.view()));

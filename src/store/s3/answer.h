@@ -19,6 +19,8 @@ inline bool MayBeMinio(ServerKind kind) {
 struct S3Answer {
   static S3Answer Read(const S3Settings& settings, const S3Request& request,
                        Result<HttpResponse> response);
+  // For a request that was not sent, since the key's source failed so.
+  static S3Answer WithoutKey(const Error& error);
 
   bool ok() const { return http.status / 100 == 2 && code.empty(); }
   // Whether sending the same request again may go better.
@@ -31,6 +33,8 @@ struct S3Answer {
   // Whether MinIO gives this answer to an upload with a good key, if deletes of its last neighbours
   // keep removing their directory under it.
   bool may_mean_lost_directory() const;
+  // Whether the store did nothing because it does not take the key, which a newer one may mend.
+  bool rejects_key() const;
   // Whether the connection that it came on is of no more use.
   bool spoils_connection() const;
   Refusal refusal() const;

@@ -79,7 +79,7 @@ Task<S3Answer> S3Channel::Retry(const S3Request& request) {
   int denials = 0;
   for (int attempt = 1;; ++attempt) {
     const Duration asked_at = StoreClock::Uptime();
-    S3Answer answer = co_await Attempt(request);
+    S3Answer answer = co_await AttemptWithGoodKey(request);
     answer.resent = answer.resent || attempt > 1;
     NoteDate(asked_at, answer);
     // A single one may only have been cut short.
@@ -121,6 +121,25 @@ Task<bool> S3Channel::AskWhetherDrivesLackRoom() {
   co_return DrivesLackRoom(co_await list);
 }
 
+// The store does nothing for a key that it rejects, so even a request that is sent `once` may go
+// again with a newer one.
+Task<S3Answer> S3Channel::AttemptWithGoodKey(const S3Request& request) {
+  KeyKeeper& keys = *settings_.keys;
+  if (keys.key() == nullptr) {
+    const Status fetched = co_await keys.Replace(nullptr);
+    if (!fetched.ok()) co_return S3Answer::WithoutKey(fetched.error());
+  }
+  const KeyKeeper::KeyPtr key = keys.key();
+  S3Answer first = co_await Attempt(request);
+  if (!first.rejects_key()) co_return first;
+  const Status replaced = co_await keys.Replace(key);
+  if (replaced.Is(ErrorCode::kUnavailable)) co_return S3Answer::WithoutKey(replaced.error());
+  if (!replaced.ok()) co_return first;
+  S3Answer second = co_await Attempt(request);
+  second.resent = second.resent || first.resent;
+  co_return second;
+}
+
 Task<S3Answer> S3Channel::Attempt(const S3Request& request) {
   const Instant start = Now();
   const bool may_copy =
@@ -149,9 +168,10 @@ Task<> S3Channel::SendCopy(const S3Request& request, Race& race) {
   const bool is_hedge = ++race.sent > 1;
   ++race.running;
   const absl::Cleanup ended = [&race] { --race.running; };
-  S3Answer answer = S3Answer::Read(
-      settings_, request,
-      co_await loop_.Send(Sign(settings_, request, loop_.WallTime() + clock_error_)));
+  S3Answer answer =
+      S3Answer::Read(settings_, request,
+                     co_await loop_.Send(Sign(settings_, *settings_.keys->key(), request,
+                                              loop_.WallTime() + clock_error_)));
   if (answer.spoils_connection()) loop_.DropConnections();
   if (race.decided || (race.running > 1 && answer.passing())) co_return;
   race.decided = true;

@@ -77,6 +77,7 @@ class S3Channel {
   Task<S3Answer> Retry(const S3Request& request);
   void NoteDate(Duration asked_at, const S3Answer& answer);
   Task<bool> AskWhetherDrivesLackRoom();
+  Task<S3Answer> AttemptWithGoodKey(const S3Request& request);
   Task<S3Answer> Attempt(const S3Request& request);
   Task<> SendCopy(const S3Request& request, Race& race);
   Task<> SendCopyIfSlow(const S3Request& request, Race& race, HedgeTimer& timer);

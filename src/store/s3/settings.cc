@@ -1,10 +1,7 @@
 #include "store/s3/settings.h"
 
-#include <algorithm>
-#include <cctype>
-
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
+#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
 namespace varve {
@@ -15,10 +12,6 @@ constexpr std::string_view kLetters =
 
 bool IsName(std::string_view text) {
   return !text.empty() && text.find_first_not_of(kLetters) == std::string_view::npos;
-}
-
-bool FitsInAHeader(std::string_view text) {
-  return std::ranges::all_of(text, [](unsigned char c) { return std::isgraph(c) != 0; });
 }
 
 std::string_view WithoutFinalSlashes(std::string_view text) {
@@ -43,18 +36,7 @@ Status ParseBucket(std::string_view url, S3Settings& settings) {
   return kOk;
 }
 
-Status ParseCredentials(const S3Settings::Environment& environment, S3Settings& settings) {
-  settings.access_key = environment("AWS_ACCESS_KEY_ID");
-  settings.secret_key = environment("AWS_SECRET_ACCESS_KEY");
-  settings.session_token = environment("AWS_SESSION_TOKEN");
-  if (settings.access_key.empty() || settings.secret_key.empty()) {
-    return Error{ErrorCode::kInvalid,
-                 "an s3:// store needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to be set"};
-  }
-  if (!FitsInAHeader(settings.access_key + settings.session_token)) {
-    return Error{ErrorCode::kInvalid,
-                 "AWS_ACCESS_KEY_ID or AWS_SESSION_TOKEN holds a space or a control character"};
-  }
+Status ParseRegion(const Environment& environment, S3Settings& settings) {
   settings.region = environment("AWS_REGION");
   if (settings.region.empty()) settings.region = environment("AWS_DEFAULT_REGION");
   if (settings.region.empty()) settings.region = "us-east-1";
@@ -91,12 +73,52 @@ bool IsAmazonsS3(const std::string& host, const std::string& region) {
   return service == "s3" || absl::StartsWith(service, "s3-");
 }
 
-Result<bool> ParseYesOrNo(const S3Settings::Environment& environment, const char* name) {
-  const std::string word = environment(name);
-  bool yes = false;
-  if (word.empty() || absl::SimpleAtob(word, &yes)) return yes;
-  return MakeError(ErrorCode::kInvalid, "{} is {}, not yes or no", name, Quoted(word));
-}
+// Which endpoints the operator has asked for, by the variables that AWS's tools read.
+class EndpointChoice {
+ public:
+  static Result<EndpointChoice> Parse(const Environment& environment, const std::string& region) {
+    EndpointChoice choice;
+    choice.region_ = region;
+    ASSIGN_OR_RETURN(const bool fips, ParseYesOrNo(environment, "AWS_USE_FIPS_ENDPOINT"));
+    choice.suffix_ = fips ? "-fips" : "";
+    ASSIGN_OR_RETURN(choice.dual_stack_, ParseYesOrNo(environment, "AWS_USE_DUALSTACK_ENDPOINT"));
+    ASSIGN_OR_RETURN(const bool ignored,
+                     ParseYesOrNo(environment, "AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"));
+    if (ignored) return choice;
+    const auto given = [&environment](const char* own) {
+      return environment(environment(own).empty() ? "AWS_ENDPOINT_URL" : own);
+    };
+    choice.s3_ = given("AWS_ENDPOINT_URL_S3");
+    choice.sts_ = given("AWS_ENDPOINT_URL_STS");
+    return choice;
+  }
+
+  bool s3_is_given() const { return !s3_.empty(); }
+
+  std::string S3() const {
+    if (s3_is_given()) return s3_;
+    return fmt::format("https://s3{}{}.{}.{}", suffix_, dual_stack_ ? ".dualstack" : "", region_,
+                       AmazonsDomain(region_));
+  }
+
+  std::string Sts() const {
+    if (!sts_.empty()) return sts_;
+    if (dual_stack_) {
+      return fmt::format("https://sts{}.{}.{}", suffix_, region_,
+                         region_.starts_with("cn-") ? "api.amazonwebservices.com.cn" : "api.aws");
+    }
+    // GovCloud's usual endpoint is its FIPS one.
+    return fmt::format("https://sts{}.{}.{}", region_.starts_with("us-gov-") ? "" : suffix_,
+                       region_, AmazonsDomain(region_));
+  }
+
+ private:
+  std::string region_;
+  std::string suffix_;
+  bool dual_stack_ = false;
+  std::string s3_;
+  std::string sts_;
+};
 
 Status ParseEndpoint(std::string_view endpoint, S3Settings& settings) {
   const size_t separator = endpoint.find("://");
@@ -108,32 +130,38 @@ Status ParseEndpoint(std::string_view endpoint, S3Settings& settings) {
       FitsInAHeader(settings.host) && settings.host.find_first_of("/?#@") == std::string::npos) {
     return kOk;
   }
-  return MakeError(ErrorCode::kInvalid,
-                   "AWS_ENDPOINT_URL is {}, not an endpoint such as https://host:9000",
-                   Quoted(endpoint));
+  return MakeError(
+      ErrorCode::kInvalid,
+      "AWS_ENDPOINT_URL or AWS_ENDPOINT_URL_S3 is {}, not an endpoint such as https://host:9000",
+      Quoted(endpoint));
 }
 
 }  // namespace
 
-Result<S3Settings> S3Settings::Parse(std::string_view url, const Environment& environment) {
-  S3Settings settings{.ca_file = environment("AWS_CA_BUNDLE")};
+Result<S3Settings> S3Settings::Parse(std::string_view url, const Environment& variables) {
+  S3Settings settings;
   RETURN_IF_ERROR(ParseBucket(url, settings));
-  RETURN_IF_ERROR(ParseCredentials(environment, settings));
+  Profile profile;
+  if (!HasKeyInVariables(variables)) {
+    ASSIGN_OR_RETURN(profile, Profile::Read(Profile::Place::From(variables)));
+  }
+  const Environment environment = profile.Beneath(variables);
+  settings.ca_file = environment("AWS_CA_BUNDLE");
+  RETURN_IF_ERROR(ParseRegion(environment, settings));
+  ASSIGN_OR_RETURN(const auto endpoints, EndpointChoice::Parse(environment, settings.region));
+  ASSIGN_OR_RETURN(KeySource source, KeySource::Choose(environment, profile, endpoints.Sts()));
+  settings.keys = std::make_shared<KeyKeeper>(std::move(source), settings.ca_file);
 
   ASSIGN_OR_RETURN(settings.server_syncs, ParseYesOrNo(environment, "VARVE_S3_SYNCS"));
   ASSIGN_OR_RETURN(settings.said_to_be_amazons, ParseYesOrNo(environment, "VARVE_S3_IS_AMAZON"));
 
-  std::string endpoint = environment("AWS_ENDPOINT_URL");
   std::string addressing = environment("VARVE_S3_ADDRESSING");
   if (addressing.empty()) {
     // Amazon's certificate does not cover a bucket's name with a dot in it.
     const bool dotted = settings.bucket.find('.') != std::string::npos;
-    addressing = endpoint.empty() && !dotted ? "virtual" : "path";
+    addressing = endpoints.s3_is_given() || dotted ? "path" : "virtual";
   }
-  if (endpoint.empty()) {
-    endpoint = fmt::format("https://s3.{}.{}", settings.region, AmazonsDomain(settings.region));
-  }
-  RETURN_IF_ERROR(ParseEndpoint(endpoint, settings));
+  RETURN_IF_ERROR(ParseEndpoint(endpoints.S3(), settings));
 
   settings.server_host = settings.host;
   settings.host_is_amazons = IsAmazonsS3(settings.host, settings.region);

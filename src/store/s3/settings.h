@@ -1,20 +1,18 @@
 #pragma once
 
-#include <functional>
+#include <memory>
 #include <string>
 #include <string_view>
 
 #include "base/result.h"
+#include "store/s3/keys/keeper.h"
 
 namespace varve {
 
 // Where an s3:// store is, and how to get in.
 struct S3Settings {
-  // The value of an environment variable, or "" if it is not set.
-  using Environment = std::function<std::string(const char* name)>;
-
-  // Sends no request. Credentials come only from the environment.
-  static Result<S3Settings> Parse(std::string_view url, const Environment& environment);
+  // Sends no request, and runs no program.
+  static Result<S3Settings> Parse(std::string_view url, const Environment& variables);
 
   std::string bucket;
   std::string prefix;  // Of every key: empty, or ending in "/".
@@ -32,9 +30,7 @@ struct S3Settings {
   bool said_to_be_amazons = false;
 
   std::string region;
-  std::string access_key;
-  std::string secret_key;
-  std::string session_token;
+  std::shared_ptr<KeyKeeper> keys;  // Every copy of these settings shares it.
 };
 
 }  // namespace varve

@@ -28,40 +28,28 @@ std::string Hmac(std::string_view key, std::string_view message) {
   return mac;
 }
 
-// Percent-encodes all but letters, digits and `also`.
-std::string Escape(std::string_view text, std::string_view also = "-._~") {
-  std::string escaped;
-  for (const char c : text) {
-    if (absl::ascii_isalnum(c) || also.find(c) != std::string_view::npos) {
-      escaped += c;
-    } else {
-      escaped += fmt::format("%{:02X}", static_cast<uint8_t>(c));
-    }
-  }
-  return escaped;
-}
-
-std::string Authorization(const S3Settings& settings, const std::string& time,
+std::string Authorization(const S3Settings& settings, const S3Key& key, const std::string& time,
                           std::string_view canonical_request, std::string_view header_names) {
   const std::string day = time.substr(0, 8);
   const std::string scope = fmt::format("{}/{}/s3/aws4_request", day, settings.region);
   // Deriving the key would be most of a small request's hashing, and it changes once a day.
   thread_local std::pair<std::string, std::string> derived;
-  auto& [source, key] = derived;
-  if (source != scope + settings.secret_key) {
-    source = scope + settings.secret_key;
-    key = Hmac(Hmac(Hmac(Hmac("AWS4" + settings.secret_key, day), settings.region), "s3"),
-               "aws4_request");
+  auto& [source, signing_key] = derived;
+  if (source != scope + key.secret) {
+    source = scope + key.secret;
+    signing_key =
+        Hmac(Hmac(Hmac(Hmac("AWS4" + key.secret, day), settings.region), "s3"), "aws4_request");
   }
-  const std::string signature = Hmac(
-      key, fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", time, scope, Sha256Hex(canonical_request)));
-  return fmt::format("AWS4-HMAC-SHA256 Credential={}/{},SignedHeaders={},Signature={}",
-                     settings.access_key, scope, header_names, absl::BytesToHexString(signature));
+  const std::string signature = Hmac(signing_key, fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", time,
+                                                              scope, Sha256Hex(canonical_request)));
+  return fmt::format("AWS4-HMAC-SHA256 Credential={}/{},SignedHeaders={},Signature={}", key.id,
+                     scope, header_names, absl::BytesToHexString(signature));
 }
 
 }  // namespace
 
-HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp now) {
+HttpRequest Sign(const S3Settings& settings, const S3Key& key, const S3Request& request,
+                 Timestamp now) {
   const std::string time =
       absl::FormatTime("%Y%m%dT%H%M%SZ", absl::FromUnixMicros(now.value), absl::UTCTimeZone());
   const std::string body_hash =
@@ -73,20 +61,20 @@ HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp
   if (request.method != "GET" && request.method != "HEAD") {
     headers.emplace("content-type", "application/octet-stream");
   }
-  if (!settings.session_token.empty()) headers["x-amz-security-token"] = settings.session_token;
+  if (!key.token.empty()) headers["x-amz-security-token"] = key.token;
 
   std::string path = settings.bucket_path;
-  if (path.empty() || !request.key.empty()) path += '/' + Escape(request.key, "-._~/");
+  if (path.empty() || !request.key.empty()) path += '/' + PercentEncode(request.key, "-._~/");
   if (!request.server_path.empty()) path = request.server_path;
   const std::string query = absl::StrJoin(request.query, "&", [](std::string* out, auto& field) {
-    *out += field.first + '=' + Escape(field.second);
+    *out += field.first + '=' + PercentEncode(field.second);
   });
   const std::string names =
       absl::StrJoin(headers, ";", [](std::string* out, auto& header) { *out += header.first; });
   const std::string canonical =
       fmt::format("{}\n{}\n{}\n{}\n\n{}\n{}", request.method, path, query,
                   absl::StrJoin(headers, "\n", absl::PairFormatter(":")), names, body_hash);
-  headers["authorization"] = Authorization(settings, time, canonical, names);
+  headers["authorization"] = Authorization(settings, key, time, canonical, names);
 
   HttpRequest http{
       .method = request.method, .body = request.body, .pace = request.pace, .once = request.once};
@@ -96,6 +84,18 @@ HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp
     http.headers.push_back(fmt::format("{}: {}", name, value));
   }
   return http;
+}
+
+std::string PercentEncode(std::string_view text, std::string_view also) {
+  std::string escaped;
+  for (const char c : text) {
+    if (absl::ascii_isalnum(c) || also.find(c) != std::string_view::npos) {
+      escaped += c;
+    } else {
+      escaped += fmt::format("%{:02X}", static_cast<uint8_t>(c));
+    }
+  }
+  return escaped;
 }
 
 std::string Sha256Hex(std::string_view bytes) {

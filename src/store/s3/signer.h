@@ -21,8 +21,11 @@ struct S3Request {
   bool once = false;        // It is never hedged or tried again.
 };
 
-HttpRequest Sign(const S3Settings& settings, const S3Request& request, Timestamp now);
+HttpRequest Sign(const S3Settings& settings, const S3Key& key, const S3Request& request,
+                 Timestamp now);
 
+// Leaves only letters, digits and `also` as they are.
+std::string PercentEncode(std::string_view text, std::string_view also = "-._~");
 std::string Sha256Hex(std::string_view bytes);
 // The value of a Content-MD5 header.
 std::string ContentMd5(std::string_view body);

@@ -1,0 +1,42 @@
+# Keys for S3 that expire
+
+## The problem
+
+Keys came only from variables, and each channel had its own copy. A role's key lasts from 15 minutes to 12 hours, so every node had
+to restart that often, and one that was late stopped for 15 s.
+
+## A library, or by hand
+
+| Option | Cost | |
+| --- | --- | --- |
+| `aws-sdk-cpp` | Not in Debian 12, and far larger than the store's own code | No |
+| `aws-c-auth` | Not in Debian 12. It brings five more libraries, with a second event loop and HTTP client. | No |
+| By hand, over libcurl, nlohmann and pugixml | About 800 lines in `src/store/s3/keys` | Chosen |
+
+Boost's INI reader has no nested settings, which AWS's `services` sections use, so the profile reader is our own too.
+
+## Checked against botocore
+
+The order of the sources, the variables' names, the hosts allowed for a container, the calls of IMDSv2, the output of
+`credential_process`, the profiles' sections, and the FIPS and dual-stack names of S3 and STS were read from botocore's source and
+endpoint tests, at commit d5523f5a7. Nothing was sent to AWS. Varve differs on purpose here:
+
+| botocore | Varve | Why |
+| --- | --- | --- |
+| Asks the instance's endpoint whenever nothing else is set | Only when chosen | A forgotten variable should fail at once, and not act as the machine. |
+| Falls back to IMDSv1 | Does not | Every instance has version 2. |
+| Renews 5 to 60 minutes before the expiry, on the thread of a request | On its own thread, after half of what is left, or 10 minutes | No commit waits for STS. Halving also suits a source that repeats its key until shortly before the end. The cap covers a slow clock. |
+| Waits 1 to 10 minutes after a failure | 10 s at most | A node without a key is an outage, and a cluster has few nodes. |
+| Takes a profile's region beside a key in variables | Reads no profile then | A file in `~/.aws` must not move a running cluster's endpoint at an upgrade. |
+| Repeats a program's standard error | Drops it | It may hold secrets. |
+| Assumes roles, and signs on | Refuses such a profile | `credential_process` covers both. Passing over it would act as somebody else. |
+
+## Decisions
+
+- **The store judges a key, and the local clock does not.** A key that seems to have expired is still used, since the clock may be wrong.
+- **A rejected request goes again outside its count of attempts, even a claim.** Rule L8 sends a claim once because it must take effect
+  at most once, and a rejected one took no effect.
+- **`ExpiredToken` alone is not enough.** A rotated key gives `InvalidAccessKeyId` or `SignatureDoesNotMatch`. MinIO's admin API gives its
+  errors as JSON, and without reading those an expired key looked like a missing permission. A `HEAD` has no body, but a look already
+  follows an unexplained refusal with a get.
+- **The keeper does not use the channels' HTTP loop.** That is tied to the store's addresses and proxy, and a program must be waited for anyway.
