@@ -360,14 +360,18 @@ class Verifier {
   Status Inspect(const Record& record) {
     ++report_.records;
     if (!assembler_) return kOk;
-    return report_.Note(RecordName(record.position), InspectBatch(record, *assembler_));
+    return report_.Note(RecordName(record.position), InspectBatches(record, *assembler_));
   }
 
-  Status InspectBatch(const Record& record, BatchAssembler& assembler) {
-    ASSIGN_OR_RETURN(const std::optional<Batch> batch, assembler.Add(record));
-    if (!batch) return kOk;
-    if (batch->checkpoint) committed_ = batch->checkpoint;
-    for (const Verdict& verdict : batch->verdicts) {
+  Status InspectBatches(const Record& record, BatchAssembler& assembler) {
+    ASSIGN_OR_RETURN(const std::vector<Batch> batches, assembler.Add(record));
+    for (const Batch& batch : batches) RETURN_IF_ERROR(InspectBatch(batch));
+    return kOk;
+  }
+
+  Status InspectBatch(const Batch& batch) {
+    if (batch.checkpoint) committed_ = batch.checkpoint;
+    for (const Verdict& verdict : batch.verdicts) {
       for (const Mutation& mutation : verdict.mutations) {
         if (!IsPointer(mutation.kind)) continue;
         RETURN_IF_ERROR(trees_.QueueValue(mutation.At({}).body()));

@@ -33,9 +33,11 @@ Error StillWritten() {
 // How far some records go. It fails at a batch that raises the format beyond this program's.
 struct Reach {
   Status Add(const Record& record) {
-    ASSIGN_OR_RETURN(const std::optional<Batch> batch, assembler.Add(record));
-    if (batch) ts = batch->closed.ts;
-    if (batch && batch->state) state = *batch->state;
+    ASSIGN_OR_RETURN(const std::vector<Batch> batches, assembler.Add(record));
+    for (const Batch& batch : batches) {
+      ts = batch.closed.ts;
+      if (batch.state) state = *batch.state;
+    }
     return kOk;
   }
 

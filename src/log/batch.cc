@@ -32,6 +32,7 @@ bool CanFollow(const Batch& batch, Timestamp closed_before) {
   for (const auto& [confirmed, lead] : batch.confirmed_late) {
     if (!IsSound(ClusterTime{confirmed, lead})) return false;
   }
+  if (batch.standing && batch.standing->confirmed_ts > closed_before) return false;
   return last < batch.closed.ts && IsSound(batch.closed) && IsSound(batch.dated_ts) &&
          batch.dated_ts <= batch.closed.ts &&
          (!batch.state ||
@@ -50,26 +51,32 @@ std::vector<RowView> RowsOf(const Batch& batch, Space space) {
   return rows;
 }
 
-Result<std::optional<Batch>> BatchAssembler::Add(const Record& record) {
-  const auto* part = std::get_if<BatchPart>(&record.body);
-  if (part == nullptr) {
-    if (!earlier_parts_.empty()) REACHED("log.start_discards_parts");
-    earlier_parts_ = std::string();
-    return std::nullopt;
-  }
-  encoded_ = part->bytes;
-  if (!part->last || !earlier_parts_.empty()) {
-    earlier_parts_.append(part->bytes.view());
-    if (!part->last) return std::nullopt;
-    encoded_ = Bytes(std::exchange(earlier_parts_, {}));
-  }
-  Result<Batch> batch = Decode<Batch>(encoded_);
+Result<Batch> DecodeBatch(const Bytes& encoded, LogPosition position) {
+  Result<Batch> batch = Decode<Batch>(encoded);
   if (!batch.ok()) {
-    return MakeError(ErrorCode::kCorrupt, "{} holds a malformed batch",
-                     RecordName(record.position));
+    return MakeError(ErrorCode::kCorrupt, "{} holds a malformed batch", RecordName(position));
   }
   if (const auto& state = batch->state) RETURN_IF_ERROR(CheckFormat(state->format));
-  return *std::move(batch);
+  return batch;
+}
+
+Result<std::vector<Batch>> BatchAssembler::Add(const Record& record) {
+  if (record.start() != nullptr) {
+    if (!earlier_parts_.empty()) REACHED("log.start_discards_parts");
+    earlier_parts_ = std::string();
+  }
+  encoded_.clear();
+  std::vector<Batch> batches;
+  for (BatchPart& part : PartsOf(record)) {
+    if (!part.last || !earlier_parts_.empty()) {
+      earlier_parts_.append(part.bytes.view());
+      if (!part.last) break;
+      part.bytes = Bytes(std::exchange(earlier_parts_, {}));
+    }
+    ASSIGN_OR_RETURN(batches.emplace_back(),
+                     DecodeBatch(encoded_.emplace_back(std::move(part.bytes)), record.position));
+  }
+  return batches;
 }
 
 }  // namespace varve

@@ -40,6 +40,14 @@ struct Verdict {
   absl::InlinedVector<Mutation, 1> mutations;  // At `receipt.ts`.
 };
 
+// How the log stood when a batch was closed.
+struct Standing {
+  // Just the batches up to this had been confirmed.
+  Timestamp confirmed_ts;
+  // A panel may confirm this one before its record has landed (H2).
+  bool may_precede_record = false;
+};
+
 struct Batch {
   // No later commit, in any epoch, is at or below this (F6).
   ClusterTime closed;
@@ -57,10 +65,15 @@ struct Batch {
   std::optional<Stamping> stamping;
   // Of earlier batches, since the last one was closed.
   std::vector<LateConfirmation> confirmed_late;
+  // Unset in 0.4.0 and earlier, where the batch's record says as much.
+  std::optional<Standing> standing;
 };
 
 // Whether a leader could have written this batch next after one that closed `closed_before`.
 bool CanFollow(const Batch& batch, Timestamp closed_before);
+
+// The batch that ends in the record at `position`. Fails with kCorrupt, or as CheckFormat does.
+Result<Batch> DecodeBatch(const Bytes& encoded, LogPosition position);
 
 // The rows that the batch writes in one space, oldest first.
 std::vector<RowView> RowsOf(const Batch& batch, Space space);
@@ -68,13 +81,13 @@ std::vector<RowView> RowsOf(const Batch& batch, Space space);
 // Turns the log's records, in order, back into batches.
 class BatchAssembler {
  public:
-  // The batch that `record` completes, if any. It is valid until the next call. Fails with
-  // kCorrupt, or as CheckFormat does.
-  Result<std::optional<Batch>> Add(const Record& record);
+  // The batches that `record` completes. They are valid until the next call. Fails as DecodeBatch
+  // does.
+  Result<std::vector<Batch>> Add(const Record& record);
 
  private:
   std::string earlier_parts_;
-  Bytes encoded_;
+  std::vector<Bytes> encoded_;
 };
 
 }  // namespace varve

@@ -1,6 +1,7 @@
 #include "log/record.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include <zstd.h>
 
@@ -58,6 +59,11 @@ Result<Record> UnsealNamed(ClusterId cluster, const std::string& name, const Byt
     if (!part) return MakeError(ErrorCode::kCorrupt, "{} cannot be decompressed", name);
     record.body = *std::move(part);
   }
+  const auto* part = std::get_if<BatchPart>(&record.body);
+  if (std::accumulate(record.piece_bytes.begin(), record.piece_bytes.end(), uint64_t{0}) >
+      (part != nullptr ? part->bytes.size() : 0)) {
+    return MakeError(ErrorCode::kCorrupt, "{} is smaller than its batches", name);
+  }
   return record;
 }
 
@@ -66,6 +72,32 @@ Result<Record> UnsealNamed(ClusterId cluster, const std::string& name, const Byt
 size_t Record::bytes() const {
   const auto* part = std::get_if<BatchPart>(&body);
   return sizeof(Record) + (part != nullptr ? part->bytes.size() : 0);
+}
+
+Record RecordOf(LogPosition position, std::span<const BatchPart> pieces) {
+  Record record{.position = position, .body = pieces.back()};
+  if (pieces.size() == 1) return record;
+  std::string joined;
+  for (const BatchPart& piece : pieces) {
+    joined.append(piece.bytes.view());
+    record.piece_bytes.push_back(static_cast<uint32_t>(piece.bytes.size()));
+  }
+  record.piece_bytes.pop_back();
+  record.body = BatchPart{Bytes(std::move(joined)), pieces.back().last};
+  return record;
+}
+
+std::vector<BatchPart> PartsOf(const Record& record) {
+  const auto* whole = std::get_if<BatchPart>(&record.body);
+  if (whole == nullptr) return {};
+  std::vector<BatchPart> pieces;
+  size_t offset = 0;
+  for (const uint32_t size : record.piece_bytes) {
+    pieces.push_back({whole->bytes.Slice(offset, size)});
+    offset += size;
+  }
+  pieces.push_back({whole->bytes.Slice(offset, whole->bytes.size() - offset), whole->last});
+  return pieces;
 }
 
 Record VacancyRecord(LogPosition position, std::optional<Site> site) {

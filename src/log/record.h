@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -81,6 +82,9 @@ struct Record {
   // In a start that names no leader: the panel before it, which its writer has dismissed or
   // outwaited. Without this, a node of 0.4.0 outwaits it again.
   std::optional<PanelId> ended_panel;
+  // If the part is several pieces end to end, the size of each but the last. Each of those ends a
+  // batch (H1).
+  std::vector<uint32_t> piece_bytes;
 
   const EpochStart* start() const { return std::get_if<EpochStart>(&body); }
   size_t bytes() const;
@@ -90,6 +94,11 @@ struct Record {
   }
   LogPosition next() const { return {position.epoch, position.slot + 1}; }
 };
+
+// The record that holds these pieces, of which only the last may leave its batch unfinished.
+Record RecordOf(LogPosition position, std::span<const BatchPart> pieces);
+// The pieces that a record holds. A start has none.
+std::vector<BatchPart> PartsOf(const Record& record);
 
 // The only record after the start of an epoch that has no leader. It confirms that start, holds no
 // batch, and lets any node take over. Its part, which the next start discards, holds `site` (O5).

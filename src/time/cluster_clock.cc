@@ -94,7 +94,7 @@ ClusterClock::ClusterClock(Store& store, const View& view)
       doubted = batch.epoch;
       REACHED("clock.confirmation_never_logged");
       batch.in_doubt_until = span_from_.ts;
-    } else if (const LateBatches::Entry* late = view.late.Find(batch.slot)) {
+    } else if (const LateBatches::Entry* late = view.late.Find(batch.closed.ts)) {
       batch.under_way = late->earliest - late->last;
     }
     if (const std::optional<ClusterTime> told = view.WritersTime(batch.closed.ts, followed_at_)) {

@@ -47,6 +47,26 @@ TEST(LogFormat, Records) {
   EXPECT_EQ(Hex(Encode(record)), "0102050409000101030107016e01680002017a0100");
 }
 
+TEST(LogFormat, RecordGivesBackEachOfItsBatches) {
+  const std::vector<BatchPart> pieces = {{Encode(Batch{.closed = {{7}}})},
+                                         {Encode(Batch{.closed = {{8}}, .cut = true})}};
+  const Record record = RecordOf({{1, 2}, {5}}, pieces);
+  EXPECT_EQ(Hex(Encode(record)), "01020500000000001007000000000000000800000000010000010400000108");
+  const Result<Record> read = UnsealRecord({1}, record.position, SealRecord({1}, record));
+  ASSERT_TRUE(read.ok());
+  BatchAssembler assembler;
+  const Result<std::vector<Batch>> batches = assembler.Add(*read);
+  ASSERT_TRUE(batches.ok());
+  ASSERT_EQ(batches->size(), 2);
+  EXPECT_EQ(batches->front().closed.ts, Timestamp{7});
+  EXPECT_TRUE(batches->back().cut);
+}
+
+TEST(LogFormat, RecordThatIsSmallerThanItsPiecesIsCorrupt) {
+  const Record record{.position = {{1, 2}, {5}}, .body = BatchPart{Bytes("b")}, .piece_bytes = {2}};
+  EXPECT_TRUE(UnsealRecord({1}, record.position, SealRecord({1}, record)).Is(ErrorCode::kCorrupt));
+}
+
 TEST(LogFormat, CompressedRecordIsReadAsThePartItHolds) {
   const BatchPart part{Bytes(std::string(100'000, 'a')), false};
   const Record record{.position = {{1, 2}, {5}}, .confirmed = {4}, .body = part};

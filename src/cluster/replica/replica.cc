@@ -147,13 +147,17 @@ Status Replica::Apply(const Record& record, Instant read_at) {
   INVARIANT_EQ(record.position.slot, applied_slot_ + 1, "no slot is skipped");
   if (!confirmed_at_close_) confirmed_at_close_ = record.confirmed;
   const Slot confirmed = *confirmed_at_close_;
-  ASSIGN_OR_RETURN(std::optional<Batch> batch, StopIfTooOld(environment_, assembler_.Add(record)));
-  if (batch && !CanFollow(*batch, view_.applied_ts())) {
-    return MakeError(ErrorCode::kCorrupt, "{} holds a batch that cannot follow timestamp {}",
-                     RecordName(record.position), view_.applied_ts());
+  ASSIGN_OR_RETURN(std::vector<Batch> batches, StopIfTooOld(environment_, assembler_.Add(record)));
+  for (Timestamp before = view_.applied_ts(); const Batch& batch : batches) {
+    // A node that starts from a checkpoint reads on from the record after its cut.
+    if (!CanFollow(batch, before) || (batch.cut && &batch != &batches.back())) {
+      return MakeError(ErrorCode::kCorrupt, "{} holds a batch that cannot follow timestamp {}",
+                       RecordName(record.position), before);
+    }
+    before = batch.closed.ts;
   }
   applied_slot_ = record.position.slot;
-  if (batch || record.start() != nullptr) confirmed_at_close_.reset();
+  if (!batches.empty() || record.start() != nullptr) confirmed_at_close_.reset();
   view_.leased = record.lease > 0s;
   if (!record.panel || !view_.panel || view_.panel->id != record.panel->id) {
     view_.panel = record.panel ? std::make_shared<const Panel>(*record.panel) : nullptr;
@@ -165,46 +169,31 @@ Status Replica::Apply(const Record& record, Instant read_at) {
     view_.late.EndEpoch();
     Publish();
     handlers_.on_new_epoch();
-  } else if (batch) {
-    NoteLateness(*batch, confirmed, record.position, read_at);
-    const std::vector<RowView> rows = RowsOf(*batch, Space::kRows);
-    ApplyBatch(*batch, rows);
-    view_.applied_by = read_at;
-    view_.last_batch = {record.position.epoch, record.position.slot};
-    UndatedBatches& undated = *view_.undated;
-    undated.push_back({.closed = batch->closed,
-                       .has_commits = !batch->verdicts.empty(),
-                       .read_at = read_at,
-                       .epoch = record.position.epoch,
-                       .slot = applied_slot_,
-                       .stamping = batch->stamping,
-                       .confirmed_late = std::move(batch->confirmed_late),
-                       .changes_rows = !rows.empty(),
-                       .confirmed = confirmed,
-                       .applied_at = Now()});
-    while (!undated.empty() && undated.front().closed.ts <= batch->dated_ts) undated.pop_front();
-    Publish();
-    handlers_.on_verdicts(batch->verdicts);
-    if (batch->cut) handlers_.on_layers_changed();
-  } else {
-    Publish();
+    return kOk;
   }
+  for (Batch& batch : batches) {
+    if (!batch.standing) batch.standing = {ClosedBy(confirmed)};
+    ApplyBatch(batch, record.position, read_at);
+    view_.last_batch = {record.position.epoch, record.position.slot};
+    if (batch.checkpoint && batch.checkpoint->id > view_.committed_checkpoint.id) {
+      view_.committed_checkpoint = *batch.checkpoint;
+      committed_.Notify();
+    }
+  }
+  Publish();
+  for (const Batch& batch : batches) Report(batch);
   return kOk;
 }
 
-void Replica::NoteLateness(const Batch& batch, Slot confirmed, LogPosition end, Instant read_at) {
-  view_.late.HearLeader(batch.closed, confirmed, batch.confirmed_late);
-  const auto commit = std::ranges::find_if(batch.verdicts, [this](const Verdict& verdict) {
-    return verdict.receipt.ts > view_.applied_ts();
-  });
-  if (commit != batch.verdicts.end()) {
-    const HeardClock writers = view_.heard.epoch == end.epoch ? view_.heard : HeardClock{};
-    view_.late.Add(commit->receipt.ts, batch.closed, end.slot, read_at, writers);
-  }
-  view_.late.Forget(batch.dated_ts);
+Timestamp Replica::ClosedBy(Slot slot) const {
+  const UndatedBatches& undated = *view_.undated;
+  const auto later = std::ranges::upper_bound(undated, slot, {}, &UndatedBatch::slot);
+  return later == undated.begin() ? Timestamp{} : later[-1].closed.ts;
 }
 
-void Replica::ApplyBatch(Batch& batch, const std::vector<RowView>& rows) {
+void Replica::ApplyBatch(Batch& batch, LogPosition end, Instant read_at) {
+  NoteLateness(batch, end.epoch, read_at);
+  const std::vector<RowView> rows = RowsOf(batch, Space::kRows);
   open_generation_->Add(Space::kRows, rows);
   for (const Space space : kSpaces) {
     if (space != Space::kRows) open_generation_->Add(space, RowsOf(batch, space));
@@ -212,17 +201,50 @@ void Replica::ApplyBatch(Batch& batch, const std::vector<RowView>& rows) {
   gap_finder_.NoteRows(rows);
   handlers_.on_stamp(batch.closed);
   view_.applied = batch.closed;
+  view_.applied_by = read_at;
   view_.dated_ts = batch.dated_ts;
   view_.leader_has_written = true;
   if (batch.state) view_.state = std::make_shared<const ClusterState>(*std::move(batch.state));
   if (batch.cut) {
-    StartGeneration(std::make_shared<const Cut>(
-        Cut{applied_slot_, batch.closed, *view_.leadership, *view_.state}));
+    StartGeneration(
+        std::make_shared<const Cut>(Cut{end.slot, batch.closed, *view_.leadership, *view_.state}));
   }
-  if (batch.checkpoint && batch.checkpoint->id > view_.committed_checkpoint.id) {
-    view_.committed_checkpoint = *batch.checkpoint;
-    committed_.Notify();
+  NoteUndated(batch, end, read_at, !rows.empty());
+}
+
+void Replica::NoteLateness(const Batch& batch, Epoch epoch, Instant read_at) {
+  view_.late.HearLeader(batch.closed, batch.standing.value_or(Standing{}).confirmed_ts,
+                        batch.confirmed_late);
+  const auto commit = std::ranges::find_if(batch.verdicts, [this](const Verdict& verdict) {
+    return verdict.receipt.ts > view_.applied_ts();
+  });
+  if (commit != batch.verdicts.end()) {
+    const HeardClock writers = view_.heard.epoch == epoch ? view_.heard : HeardClock{};
+    view_.late.Add(commit->receipt.ts, batch.closed, read_at, writers);
   }
+  view_.late.Forget(batch.dated_ts);
+}
+
+void Replica::NoteUndated(Batch& batch, LogPosition end, Instant read_at, bool changes_rows) {
+  const Standing standing = batch.standing.value_or(Standing{});
+  UndatedBatches& undated = *view_.undated;
+  undated.push_back({.closed = batch.closed,
+                     .has_commits = !batch.verdicts.empty(),
+                     .read_at = read_at,
+                     .epoch = end.epoch,
+                     .slot = end.slot,
+                     .stamping = batch.stamping,
+                     .confirmed_late = std::move(batch.confirmed_late),
+                     .changes_rows = changes_rows,
+                     .confirmed_ts = standing.confirmed_ts,
+                     .applied_at = Now(),
+                     .may_precede_record = standing.may_precede_record});
+  while (!undated.empty() && undated.front().closed.ts <= batch.dated_ts) undated.pop_front();
+}
+
+void Replica::Report(const Batch& batch) const {
+  handlers_.on_verdicts(batch.verdicts);
+  if (batch.cut) handlers_.on_layers_changed();
 }
 
 void Replica::StartGeneration(std::shared_ptr<const Cut> cut) {

@@ -82,8 +82,14 @@ class Replica {
   };
 
   Status Apply(const Record& record, Instant read_at);
-  void NoteLateness(const Batch& batch, Slot confirmed, LogPosition end, Instant read_at);
-  void ApplyBatch(Batch& batch, const std::vector<RowView>& rows);
+  // The newest undated batch that ends at or before this slot.
+  Timestamp ClosedBy(Slot slot) const;
+  // `end` is the record in which the batch ends. Nothing is published.
+  void ApplyBatch(Batch& batch, LogPosition end, Instant read_at);
+  void NoteLateness(const Batch& batch, Epoch epoch, Instant read_at);
+  void NoteUndated(Batch& batch, LogPosition end, Instant read_at, bool changes_rows);
+  // Tells the handlers of a batch that has been published.
+  void Report(const Batch& batch) const;
   void StartGeneration(std::shared_ptr<const Cut> cut);
 
   Task<> PickupLoop();

@@ -6,9 +6,9 @@
 
 namespace varve {
 
-void LateBatches::Add(Timestamp first, ClusterTime closed, Slot slot, Instant read_at,
+void LateBatches::Add(Timestamp first, ClusterTime closed, Instant read_at,
                       const HeardClock& heard) {
-  entries_.push_back({first, closed.ts, slot, closed.gained, closed.ts});
+  entries_.push_back({first, closed.ts, closed.gained, closed.ts});
   if (!heard.time) return;
   const Timestamp told = heard.time->steady() + closed.gained;
   const auto clock_by = [&](Instant moment) {
@@ -19,12 +19,12 @@ void LateBatches::Add(Timestamp first, ClusterTime closed, Slot slot, Instant re
   if (clock_by(read_at) + kClockGrain >= closed.ts) entries_.back().latest = clock_by(Now());
 }
 
-void LateBatches::HearLeader(ClusterTime now, Slot confirmed,
+void LateBatches::HearLeader(ClusterTime now, Timestamp confirmed,
                              const std::vector<LateConfirmation>& late) {
   for (Entry& entry : entries_) {
-    if (entry.slot <= confirmed_) continue;
+    if (entry.last <= confirmed_) continue;
     const auto word = std::ranges::lower_bound(late, entry.first, {}, &LateConfirmation::last);
-    if (entry.slot > confirmed) {
+    if (entry.last > confirmed) {
       entry.earliest = std::max(entry.earliest, now.steady() + entry.gained);
       entry.latest = std::max(entry.latest, entry.earliest);
     } else if (word != late.end() && word->last <= entry.last) {
@@ -40,15 +40,15 @@ void LateBatches::HearLeader(ClusterTime now, Slot confirmed,
 
 void LateBatches::EndEpoch() {
   for (Entry& entry : entries_) {
-    if (entry.slot <= confirmed_) continue;
+    if (entry.last <= confirmed_) continue;
     if (!entry.IsPrompt()) entry.latest = Timestamp::Max();
-    confirmed_ = entry.slot;
+    confirmed_ = entry.last;
   }
 }
 
 void LateBatches::Forget(Timestamp dated_ts) {
   std::erase_if(entries_, [&](const Entry& entry) {
-    return entry.last <= dated_ts || (entry.slot <= confirmed_ && entry.IsPrompt());
+    return entry.last <= dated_ts || (entry.last <= confirmed_ && entry.IsPrompt());
   });
 }
 
@@ -63,8 +63,8 @@ std::optional<Timestamp> LateBatches::InEffectAt(Timestamp ts, Timestamp dated_t
   return ts;
 }
 
-const LateBatches::Entry* LateBatches::Find(Slot slot) const {
-  const auto entry = std::ranges::find(entries_, slot, &Entry::slot);
+const LateBatches::Entry* LateBatches::Find(Timestamp closed) const {
+  const auto entry = std::ranges::find(entries_, closed, &Entry::last);
   return entry == entries_.end() ? nullptr : &*entry;
 }
 

@@ -28,10 +28,12 @@ struct UndatedBatch {
   // By the log, it had not taken effect this long after its close. Set once a leader has asked.
   Duration under_way{};
   bool changes_rows = true;
-  Slot confirmed;      // By its leader, when that closed it.
-  Instant applied_at;  // No LATEST read that was sent after this lacked it.
+  Timestamp confirmed_ts;  // By its leader, when that closed it.
+  Instant applied_at;      // No LATEST read that was sent after this lacked it.
   // The next leader's first timestamp, if the log does not say when the batch was confirmed.
   std::optional<Timestamp> in_doubt_until;
+  // It may have taken effect before its record landed (H2).
+  bool may_precede_record = false;
 };
 using UndatedBatches = std::deque<UndatedBatch>;
 

@@ -113,8 +113,9 @@ Dater::Each<Lead> Dater::Between(Each<Lead> before, Each<Lead> after) const {
 }
 
 // Each batch lies between the `last` span and this leader's first readings. It was closed before
-// this node read it and before its record landed, and it took effect only after that. A bound on
-// one batch holds for the earlier ones too, so they are taken newest first.
+// this node read it and before its record landed, and it took effect only after that, unless a
+// panel confirmed it. A bound on one batch holds for the earlier ones too, so they are taken newest
+// first.
 std::deque<Timeline::Span> Dater::Inherited(const Timeline::Span& last, Each<Lead> after) const {
   const Lead to_steady{-last.steady.most, -last.steady.most};
   // Where the two were far apart, only the lower of their bounds is sure.
@@ -153,7 +154,9 @@ std::deque<Timeline::Span> Dater::Inherited(const Timeline::Span& last, Each<Lea
       const Duration cut_off = IsWholeSecond(*made) ? 1s : kClockGrain;
       landed = {std::min(landed.least, lead), std::min(landed.most, lead + cut_off)};
     }
-    if (!made || i == 0 || !is_original) landed.least = kUnknownLead.least;
+    if (!made || i == 0 || !is_original || batch.may_precede_record) {
+      landed.least = kUnknownLead.least;
+    }
     const Duration gain = std::max(closed.steady() - opened.steady(), {}) / kGainDivisor;
     missed -= gain;
     landed.most += gain;

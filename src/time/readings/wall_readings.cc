@@ -106,7 +106,7 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
       disputed |= date > landed_by + 2 * kClockGrain;
       closed_by = std::min(closed_by, landed_by);
       first_seen = std::min({first_seen, *batch.landed, now.date - since + batch.age_when_read});
-      if (is_original) landed = std::max(date, first_seen);
+      if (is_original && !batch.may_precede_record) landed = std::max(date, first_seen);
     }
     if (const auto after = delays.lower_bound(own->last); after != delays.begin()) {
       // Batches take effect in order. The clock may have been slewed back between the two.
@@ -138,7 +138,7 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
 // A leader times a confirmation on its monotonic clock, which may have stood still if the wall
 // clock has leapt since, or has come into dispute.
 bool TellsOfConfirmation(const UndatedBatch& last, const UndatedBatch& batch) {
-  if (batch.slot > last.confirmed) return false;
+  if (batch.closed.ts > last.confirmed_ts) return false;
   const std::optional<Stamping> before = StampingOf(batch);
   if (!before || !last.stamping) return !before;
   const Duration leap =
