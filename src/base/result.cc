@@ -32,6 +32,8 @@ std::string_view ErrorWord(ErrorCode code) {
       return "FULL";
     case ErrorCode::kLate:
       return "LATE";
+    case ErrorCode::kNoPerm:
+      return "NOPERM";
     case ErrorCode::kInvalid:
     case ErrorCode::kExists:
       break;

@@ -31,7 +31,8 @@ enum class ErrorCode : uint8_t {
   kExists,       // The store already has an object of that name.
   kFull,         // The store has no room.
   kLate,         // The write's deadline had passed. Not applied.
-  kLast = kLate,
+  kNoPerm,       // The user's role or prefixes do not allow it. Not applied.
+  kLast = kNoPerm,
 };
 
 // The first word of the error reply that a client sees.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "server/access/user.h"
 #include "server/resp/reply.h"
 #include "server/resp/request.h"
 #include "server/service.h"
@@ -54,6 +55,10 @@ struct Client {
     return kOk;
   }
   bool needs_login() const { return !logged_in && !service.options.password.empty(); }
+  const User& user() const {
+    static const User only{.name = "default", .role = UserRole::kAdmin};
+    return only;
+  }
 
   Service& service;
   Session session;

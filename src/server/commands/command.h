@@ -53,14 +53,18 @@ using Immediate = Status (*)(Call call);
 using Waiting = Task<Status> (*)(Call call);
 using Planner = Result<Write> (*)(const Request& request);
 
-enum CommandFlag : uint8_t {
-  kChanges = 1 << 0,      // It may change the cluster. Planners always do, and need not say so.
-  kTransacts = 1 << 1,    // It reads and then writes, so it always runs in a transaction.
-  kQueues = 1 << 2,       // It may come between MULTI and EXEC.
-  kSkipsQueue = 1 << 3,   // It runs at once, even after MULTI.
-  kBeforeLogin = 1 << 4,  // It needs no password.
-  kTakesToken = 1 << 5,
-  kReadsRows = 1 << 6,  // Readers, and commands that name keys, need not say so.
+enum CommandFlag : uint16_t {
+  kChanges = 1 << 0,     // It may change the cluster. Planners always do, and need not say so.
+  kTransacts = 1 << 1,   // It reads and then writes, so it always runs in a transaction.
+  kQueues = 1 << 2,      // It may come between MULTI and EXEC.
+  kSkipsQueue = 1 << 3,  // It runs at once, even after MULTI.
+  kTakesToken = 1 << 4,
+  kReadsRows = 1 << 5,  // Readers, and commands that name keys, need not say so.
+  // A user with prefixes may run Readers, Planners and commands with KeyPlaces, whose keys the
+  // interpreter checks. It is refused any other command that has neither of these two flags.
+  kKeyless = 1 << 6,         // It shows no key, and affects nothing of another user's.
+  kChecksPrefixes = 1 << 7,  // Its handler checks all that it shows or affects, with User's checks.
+  kBeforeLogin = 1 << 8,     // It needs no password, and may carry one.
 };
 
 // Which arguments are keys, as Redis's COMMAND tells it. A `last` of -1 is the last argument.
@@ -90,6 +94,7 @@ struct CommandSpec {
 
   std::string_view name;
   int arity = 0;  // The number of words, the name included. -n means n or more.
+  UserRole role;  // The least that may run it.
   std::variant<Immediate, Waiting, Planner, Reader> handler;
   int flags = 0;
   KeyPlaces keys;

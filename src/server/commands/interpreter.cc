@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "server/commands/arguments.h"
+#include "server/commands/permission.h"
 #include "server/commands/transactions/transact.h"
 #include "server/resp/request_parser.h"
 
@@ -113,6 +114,10 @@ Result<const CommandSpec*> Interpreter::Admit(const Request& request, IsStale is
         "WITHDEADLINE takes another command, and then MAXTS or NOTAFTER and a timestamp");
   }
   ASSIGN_OR_RETURN(const CommandSpec* spec, Recognize(request));
+  RETURN_IF_ERROR(Permit(client_.user(), *spec, request));
+  if (client_.multi && spec->name == "exec") {
+    RETURN_IF_ERROR(Permit(client_.user(), *client_.multi, client_.watches));
+  }
   if (request.deadline().ts && (client_.multi || spec->Has(kSkipsQueue))) {
     return Invalid("a transaction takes no deadline: use COMMIT");
   }
@@ -254,7 +259,7 @@ void Interpreter::AddReplies() {
 }
 
 void Interpreter::BeginWrite(const CommandSpec& spec, Request& request) {
-  Result<Write> write = std::get<Planner>(spec.handler)(request);
+  Result<Write> write = PlanAllowed(client_.user(), std::get<Planner>(spec.handler), request);
   if (write.ok()) {
     Commit& commit = write->commit;
     AddDeadline(commit, request.deadline());
@@ -351,7 +356,7 @@ void Interpreter::BeginRead(const CommandSpec& spec, Request& request) {
   std::swap(read.request, request);
   const Call call = MakeCall(read.request);
   read.when = call.when;
-  read.status = reader.plan(call, read);
+  read.status = PlanAllowed(reader, call, read);
   read.begun = {&spec, client_.last_input, KindOf(read)};
   read.opened_at = Instant::max();
   // Behind other reads, the buffers that it has from the pool may lie idle for long.

@@ -196,7 +196,7 @@ Task<Status> RunConfig(Call call) {
   co_return Invalid("unknown subcommand {}: CONFIG has GET and SET", Quoted(call.request[1]));
 }
 
-constexpr CommandSpec kConfigSet{"config", -2, RunConfigSet, kChanges};
+constexpr CommandSpec kConfigSet{"config", -2, UserRole::kAdmin, RunConfigSet, kChanges};
 
 const CommandSpec* RefineConfig(const Request& request) {
   if (const CommandSpec* spec = RefineSlowLogConfig(request)) return spec;
@@ -204,16 +204,16 @@ const CommandSpec* RefineConfig(const Request& request) {
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"pin", -3, RunPin, kChanges},
-    {"repin", -3, RunRepin, kChanges},
-    {"unpin", -2, RunUnpin, kChanges},
-    {"pins", 1, RunPins},
-    {"checkpoint", 1, RunCheckpoint},
-    {"stepdown", -1, RunStepDown, kChanges},
-    {"upgrade", -2, RunUpgrade, kChanges},
-    {"nodes", 1, RunNodes},
-    {"info", -1, RunInfo, kQueues},
-    {"config", -2, RunConfig, 0, {}, RefineConfig},
+    {"pin", -3, UserRole::kRead, RunPin, kChanges | kKeyless},
+    {"repin", -3, UserRole::kRead, RunRepin, kChanges | kKeyless},
+    {"unpin", -2, UserRole::kRead, RunUnpin, kChanges | kKeyless},
+    {"pins", 1, UserRole::kRead, RunPins, kKeyless},
+    {"checkpoint", 1, UserRole::kAdmin, RunCheckpoint},
+    {"stepdown", -1, UserRole::kAdmin, RunStepDown, kChanges},
+    {"upgrade", -2, UserRole::kAdmin, RunUpgrade, kChanges},
+    {"nodes", 1, UserRole::kRead, RunNodes, kKeyless},
+    {"info", -1, UserRole::kRead, RunInfo, kQueues | kKeyless},
+    {"config", -2, UserRole::kRead, RunConfig, kKeyless, {}, RefineConfig},
 });
 
 }  // namespace

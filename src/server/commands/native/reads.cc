@@ -111,6 +111,7 @@ void TellHistory(const Read& read, Reply& reply) {
 Task<Status> RunDigest(Call call) {
   CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
   CO_ASSIGN_OR_RETURN(RangeQuery query, ParseRange(call.request, /*paged=*/false));
+  CO_RETURN_IF_ERROR(call.client.user().CheckRange(query.range));
   Session& session = call.client.session;
   // It has no time limit, so a client that may have timed out is taken to have.
   const auto given_up = [&session] {
@@ -130,11 +131,11 @@ Task<Status> RunDigest(Call call) {
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"now", 1, Reader{PlanNow, TellTimestamp}},
-    {"getat", -3, Reader{PlanGetAt, TellVersions}, 0, {2, -1, 1}},
-    {"range", -2, Reader{PlanRange, TellPage}},
-    {"history", -2, Reader{PlanHistory, TellHistory}, 0, kOneKey},
-    {"digest", -2, RunDigest, kReadsRows},
+    {"now", 1, UserRole::kRead, Reader{PlanNow, TellTimestamp}},
+    {"getat", -3, UserRole::kRead, Reader{PlanGetAt, TellVersions}, 0, {2, -1, 1}},
+    {"range", -2, UserRole::kRead, Reader{PlanRange, TellPage}},
+    {"history", -2, UserRole::kRead, Reader{PlanHistory, TellHistory}, 0, kOneKey},
+    {"digest", -2, UserRole::kRead, RunDigest, kReadsRows | kChecksPrefixes},
 });
 
 }  // namespace

@@ -85,11 +85,11 @@ Result<Write> PlanCommit(const Request& request) {
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"put", -3, PlanOneKey, kTakesToken, kOneKey},
-    {"insert", -3, PlanOneKey, kTakesToken, kOneKey},
-    {"update", -3, PlanOneKey, kTakesToken, kOneKey},
-    {"delete", -2, PlanOneKey, kTakesToken, kOneKey},
-    {"commit", -3, PlanCommit, kTakesToken},
+    {"put", -3, UserRole::kWrite, PlanOneKey, kTakesToken, kOneKey},
+    {"insert", -3, UserRole::kWrite, PlanOneKey, kTakesToken, kOneKey},
+    {"update", -3, UserRole::kWrite, PlanOneKey, kTakesToken, kOneKey},
+    {"delete", -2, UserRole::kWrite, PlanOneKey, kTakesToken, kOneKey},
+    {"commit", -3, UserRole::kWrite, PlanCommit, kTakesToken},
 });
 
 }  // namespace

@@ -260,18 +260,19 @@ Status RunCommand(Call call) {
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"auth", -2, RunAuth, kBeforeLogin},
-    {"login", -1, RunLogin, kBeforeLogin},
-    {"hello", -1, RunHello, kBeforeLogin},
-    {"quit", -1, SetFlag<&Client::quitting, true>, kBeforeLogin | kSkipsQueue},
-    {"reset", 1, RunReset, kBeforeLogin | kSkipsQueue},
-    {"ping", -1, RunPing, kQueues},
-    {"echo", 2, RunEcho, kQueues},
-    {"select", 2, RunSelect, kQueues, {}, nullptr, CheckDatabase},
-    {"readonly", 1, SetFlag<&Client::read_only, true>},
-    {"readwrite", 1, SetFlag<&Client::read_only, false>},
-    {"client", -2, RunClient, 0, {}, RefineClient},
-    {"command", -1, RunCommand, kQueues, {}, nullptr, CheckSubcommand},
+    {"auth", -2, UserRole::kNone, RunAuth, kBeforeLogin | kKeyless},
+    {"login", -1, UserRole::kNone, RunLogin, kBeforeLogin | kKeyless},
+    {"hello", -1, UserRole::kNone, RunHello, kBeforeLogin | kKeyless},
+    {"quit", -1, UserRole::kNone, SetFlag<&Client::quitting, true>,
+     kSkipsQueue | kBeforeLogin | kKeyless},
+    {"reset", 1, UserRole::kNone, RunReset, kSkipsQueue | kBeforeLogin | kKeyless},
+    {"ping", -1, UserRole::kRead, RunPing, kQueues | kKeyless},
+    {"echo", 2, UserRole::kRead, RunEcho, kQueues | kKeyless},
+    {"select", 2, UserRole::kRead, RunSelect, kQueues | kKeyless, {}, nullptr, CheckDatabase},
+    {"readonly", 1, UserRole::kRead, SetFlag<&Client::read_only, true>, kKeyless},
+    {"readwrite", 1, UserRole::kRead, SetFlag<&Client::read_only, false>, kKeyless},
+    {"client", -2, UserRole::kRead, RunClient, kKeyless, {}, RefineClient},
+    {"command", -1, UserRole::kRead, RunCommand, kQueues | kKeyless, {}, nullptr, CheckSubcommand},
 });
 
 }  // namespace

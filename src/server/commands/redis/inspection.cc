@@ -196,14 +196,14 @@ Status RunTime(Call call) {
   return kOk;
 }
 
-constexpr CommandSpec kListClients{"client", -2, ListClients};
-constexpr CommandSpec kKillClients{"client", -2, KillClients};
-constexpr CommandSpec kGetThreshold{"config", -2, GetThreshold};
-constexpr CommandSpec kSetThreshold{"config", -2, SetThreshold};
+constexpr CommandSpec kListClients{"client", -2, UserRole::kAdmin, ListClients};
+constexpr CommandSpec kKillClients{"client", -2, UserRole::kAdmin, KillClients};
+constexpr CommandSpec kGetThreshold{"config", -2, UserRole::kRead, GetThreshold, kKeyless};
+constexpr CommandSpec kSetThreshold{"config", -2, UserRole::kAdmin, SetThreshold};
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"slowlog", -2, RunSlowLog},
-    {"time", 1, RunTime, kQueues},
+    {"slowlog", -2, UserRole::kAdmin, RunSlowLog},
+    {"time", 1, UserRole::kRead, RunTime, kQueues | kKeyless},
 });
 
 }  // namespace

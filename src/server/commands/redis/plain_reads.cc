@@ -136,13 +136,13 @@ Task<> TellScan(const Read& read, Call call) {
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"get", 2, Reader{PlanValues, TellValue}, kQueues, kOneKey},
-    {"mget", -2, Reader{PlanValues, TellValues}, kQueues, kAllKeys},
-    {"exists", -2, Reader{PlanSizes, TellCount}, kQueues, kAllKeys},
-    {"strlen", 2, Reader{PlanSizes, TellSize}, kQueues, kOneKey},
-    {"type", 2, Reader{PlanSizes, TellType}, kQueues, kOneKey},
-    {"getrange", 4, Reader{PlanGetRange, TellPart}, kQueues, kOneKey},
-    {"scan", -2, Reader{PlanScan, TellScan}},
+    {"get", 2, UserRole::kRead, Reader{PlanValues, TellValue}, kQueues, kOneKey},
+    {"mget", -2, UserRole::kRead, Reader{PlanValues, TellValues}, kQueues, kAllKeys},
+    {"exists", -2, UserRole::kRead, Reader{PlanSizes, TellCount}, kQueues, kAllKeys},
+    {"strlen", 2, UserRole::kRead, Reader{PlanSizes, TellSize}, kQueues, kOneKey},
+    {"type", 2, UserRole::kRead, Reader{PlanSizes, TellType}, kQueues, kOneKey},
+    {"getrange", 4, UserRole::kRead, Reader{PlanGetRange, TellPart}, kQueues, kOneKey},
+    {"scan", -2, UserRole::kRead, Reader{PlanScan, TellScan}},
 });
 
 }  // namespace

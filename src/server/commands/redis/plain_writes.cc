@@ -86,7 +86,8 @@ Task<Status> RunReadingSet(Call call) {
   co_return kOk;
 }
 
-constexpr CommandSpec kReadingSet{"set", -3, RunReadingSet, kReadsThenWrites, kOneKey};
+constexpr CommandSpec kReadingSet{"set",  -3, UserRole::kWrite, RunReadingSet, kReadsThenWrites,
+                                  kOneKey};
 
 const CommandSpec* RefineSet(const Request& request) {
   const Result<SetOptions> options = ParseSet(request);
@@ -160,18 +161,18 @@ Result<Write> PlanIncrement(const Request& request) {
 constexpr KeyPlaces kEveryOtherKey{1, -1, 2};
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"set", -3, PlanSet, kQueues, kOneKey, RefineSet, CheckNoExpiry},
-    {"setnx", 3, PlanSetNx, kQueues, kOneKey},
-    {"mset", -3, PlanMset, kQueues, kEveryOtherKey},
-    {"msetnx", -3, PlanMsetNx, kQueues, kEveryOtherKey},
-    {"del", -2, PlanDel, kQueues, kAllKeys},
-    {"unlink", -2, PlanDel, kQueues, kAllKeys},
-    {"getdel", 2, RunGetDel, kReadsThenWrites, kOneKey},
-    {"delifeq", 3, RunDelIfEq, kReadsThenWrites, kOneKey},
-    {"incr", 2, PlanIncrement<1>, kQueues, kOneKey},
-    {"incrby", 3, PlanIncrement<1>, kQueues, kOneKey},
-    {"decr", 2, PlanIncrement<-1>, kQueues, kOneKey},
-    {"decrby", 3, PlanIncrement<-1>, kQueues, kOneKey},
+    {"set", -3, UserRole::kWrite, PlanSet, kQueues, kOneKey, RefineSet, CheckNoExpiry},
+    {"setnx", 3, UserRole::kWrite, PlanSetNx, kQueues, kOneKey},
+    {"mset", -3, UserRole::kWrite, PlanMset, kQueues, kEveryOtherKey},
+    {"msetnx", -3, UserRole::kWrite, PlanMsetNx, kQueues, kEveryOtherKey},
+    {"del", -2, UserRole::kWrite, PlanDel, kQueues, kAllKeys},
+    {"unlink", -2, UserRole::kWrite, PlanDel, kQueues, kAllKeys},
+    {"getdel", 2, UserRole::kWrite, RunGetDel, kReadsThenWrites, kOneKey},
+    {"delifeq", 3, UserRole::kWrite, RunDelIfEq, kReadsThenWrites, kOneKey},
+    {"incr", 2, UserRole::kWrite, PlanIncrement<1>, kQueues, kOneKey},
+    {"incrby", 3, UserRole::kWrite, PlanIncrement<1>, kQueues, kOneKey},
+    {"decr", 2, UserRole::kWrite, PlanIncrement<-1>, kQueues, kOneKey},
+    {"decrby", 3, UserRole::kWrite, PlanIncrement<-1>, kQueues, kOneKey},
 });
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "server/commands/command.h"
+#include "server/commands/permission.h"
 #include "server/commands/transactions/transact.h"
 
 namespace varve::resp {
@@ -43,7 +44,8 @@ std::optional<BlindExec> PlanBlindExec(const Client& client) {
   std::map<std::string, Op> ops;
   int used_bits = 0;
   for (const Step& step : multi.steps) {
-    Result<Write> write = std::get<Planner>(step.spec->handler)(step.request);
+    Result<Write> write =
+        PlanAllowed(client.user(), std::get<Planner>(step.spec->handler), step.request);
     if (!write.ok()) return {};
     // A plain command's ops are all of one kind.
     const OpKind kind = write->commit.ops.front().kind;

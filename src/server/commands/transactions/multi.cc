@@ -83,11 +83,11 @@ Task<Status> RunExec(Call call) {
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"multi", 1, RunMulti, kSkipsQueue},
-    {"exec", 1, RunExec, kSkipsQueue | kChanges},
-    {"discard", 1, RunDiscard, kSkipsQueue},
-    {"watch", -2, RunWatch, kSkipsQueue, kAllKeys},
-    {"unwatch", 1, RunUnwatch, kQueues},
+    {"multi", 1, UserRole::kRead, RunMulti, kSkipsQueue | kKeyless},
+    {"exec", 1, UserRole::kRead, RunExec, kSkipsQueue | kChanges | kKeyless},
+    {"discard", 1, UserRole::kRead, RunDiscard, kSkipsQueue | kKeyless},
+    {"watch", -2, UserRole::kRead, RunWatch, kSkipsQueue, kAllKeys},
+    {"unwatch", 1, UserRole::kRead, RunUnwatch, kQueues | kKeyless},
 });
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "base/counter.h"
 #include "server/commands/command.h"
 #include "server/commands/deadline.h"
+#include "server/commands/permission.h"
 #include "server/commands/transactions/transaction.h"
 
 namespace varve::resp {
@@ -24,7 +25,7 @@ Counter blind_transactions("blind_transactions",
 // Only reads of keys are queued.
 Task<Status> RunRead(const Reader& reader, Call call) {
   Read read;
-  CO_RETURN_IF_ERROR(reader.plan(call, read));
+  CO_RETURN_IF_ERROR(PlanAllowed(reader, call, read));
   CO_ASSIGN_OR_RETURN(read.found,
                       co_await call.transaction->Get({read.keys.begin(), read.keys.end()},
                                                      std::get<Read::OfKeys>(read.query).part));
@@ -38,7 +39,8 @@ Task<Status> RunStep(const CommandSpec& spec, Call call) {
   if (const auto* reader = std::get_if<Reader>(&spec.handler)) {
     co_return co_await RunRead(*reader, call);
   }
-  CO_ASSIGN_OR_RETURN(Write write, std::get<Planner>(spec.handler)(call.request));
+  CO_ASSIGN_OR_RETURN(
+      Write write, PlanAllowed(call.client.user(), std::get<Planner>(spec.handler), call.request));
   const Result<Receipt> verdict = co_await call.transaction->Apply(std::move(write.commit));
   if (!verdict.ok() && !verdict.Is(ErrorCode::kConflict)) co_return verdict.error();
   Tell(write.answer, verdict, call.reply);
