@@ -193,6 +193,17 @@ TEST_F(SlowPeerTest, RoundsOfAScanWaitOnce) {
   EXPECT_LT(ReadInRounds(units), 700ms);
 }
 
+// The home answers each reader late, but sooner than the store would have.
+TEST_F(SlowPeerTest, SendsFewReadersToAStoreThatLosesEachRace) {
+  const Piece unit = HeldBySlowPeer(large_, kMiB, /*home_is_reader=*/false).front();
+  const SimStore::Trap busy(box_.objects(), {.process = "n0"}, Fate::kHold);
+  std::vector<Future<Result<Bytes>>> reads;
+  while (reads.size() < 1000)
+    reads.push_back(StartRead(0, Part(large_, unit.offset + reads.size(), 500)));
+  for (auto& read : reads) ASSERT_TRUE(box_.Run(std::move(read)).ok());
+  EXPECT_LT(busy.caught().size(), 100);
+}
+
 TEST_F(SlowPeerTest, StillServesWhileTheStoreFails) {
   const Piece unit = HeldBySlowPeer(large_, kMiB, /*home_is_reader=*/false).front();
   const SimStore::Trap failing(box_.objects(), {.process = "n0"}, Fate::kFail);

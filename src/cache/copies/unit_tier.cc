@@ -13,6 +13,7 @@ namespace varve {
 namespace {
 
 Counter disk_hits("cache_disk_hits", "Reads that this node's disk cache answered.");
+Counter races("cache_races", "Gets from the store of what a late peer had been asked for.");
 
 constexpr Duration kStockLookInterval = 50ms;
 // For a home that waits for the store. It leaves a reader time to ask the store itself.
@@ -116,8 +117,7 @@ Task<> UnitTier::GetAfterHeadStart(Placement home, Piece piece, Lane lane,
   if (settled()) co_await Sleep(head_starts_.For(home, piece.size));
   if (!settled()) co_await GiveColdHeadStart(home, piece);
   REACHED("cache.store_raced_home");
-  auto get = settled() ? FetchPiece(store_, piece, lane) : GetInTurn(piece, lane);
-  if (const Result<Bytes> bytes = co_await std::move(get); bytes.ok()) {
+  if (const Result<Bytes> bytes = co_await GetInTurn(piece, lane); bytes.ok()) {
     head_starts_.DidWithout(home, piece.size, Elapsed(began, Now()));
     first.Set(*bytes);
   }
@@ -138,13 +138,12 @@ Task<> UnitTier::GiveColdHeadStart(Placement home, Piece piece) {
 }
 
 Task<Result<Bytes>> UnitTier::GetInTurn(Piece piece, Lane lane) {
-  while (!cold_races_.TryBegin()) co_await Sleep(Jitter(kTurnLookInterval));
-  bool answered = false;
-  const absl::Cleanup end = [&, began = Now()] {
-    cold_races_.End(answered, Elapsed(began, Now()));
-  };
+  while (!races_.TryBegin()) co_await Sleep(Jitter(kTurnLookInterval));
+  races.Add();
+  bool won = false;
+  const absl::Cleanup end = [&, began = Now()] { races_.End(won, Elapsed(began, Now())); };
   const Result<Bytes> bytes = co_await FetchPiece(store_, piece, lane);
-  answered = bytes.ok();
+  won = bytes.ok();
   co_return bytes;
 }
 

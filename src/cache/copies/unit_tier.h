@@ -4,9 +4,9 @@
 #include <memory>
 #include <vector>
 
-#include "cache/copies/cold_races.h"
 #include "cache/copies/copier.h"
 #include "cache/copies/live_tables.h"
+#include "cache/copies/store_races.h"
 
 namespace varve {
 
@@ -58,7 +58,7 @@ class UnitTier {
   // The head start that a node gives before it has settled. It is longer for a home that says that
   // it is waiting for the store.
   Task<> GiveColdHeadStart(Placement home, Piece piece);
-  // Waits for its turn among the cold races.
+  // Waits for its turn among the races.
   Task<Result<Bytes>> GetInTurn(Piece piece, Lane lane);
   Task<PeerAnswer> FindAnywhere(UnitPart part, Lane lane);
   Task<> NoteWhenStocked();
@@ -76,7 +76,7 @@ class UnitTier {
   Share share_{peers_, *units_};
   CopyPace pace_{tuning_};
   HeadStarts head_starts_{tuning_};
-  ColdRaces cold_races_{tuning_};
+  StoreRaces races_{tuning_};
   Home home_{store_, *units_, peers_, share_, misses_, pace_, head_starts_, tuning_};
   Copier copier_{*units_, peers_, home_, pace_, tuning_};
   std::atomic<bool> stocking_began_ = false;
