@@ -45,6 +45,15 @@ void Histogram::Merge(const Histogram& other) {
   longest_us_ = std::max(longest_us_, other.longest_us_);
 }
 
+void Histogram::Subtract(const Histogram& earlier) {
+  for (size_t bucket = 0; bucket < earlier.buckets_.size(); ++bucket) {
+    buckets_.at(bucket) -= earlier.buckets_[bucket];
+  }
+  answers_ -= earlier.answers_;
+  failures_ -= earlier.failures_;
+  total_us_ -= earlier.total_us_;
+}
+
 uint64_t Histogram::CountUpTo(Duration limit) const {
   const size_t end = std::min(BucketOf(limit.count() + 1), buckets_.size());
   const auto shorter = std::span(buckets_).first(end);

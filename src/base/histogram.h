@@ -14,6 +14,8 @@ class Histogram {
   void Add(Duration wait);
   void AddFailure() { ++failures_; }
   void Merge(const Histogram& other);
+  // Leaves the waits since `earlier`, which is a copy of this one. The longest stays as it is.
+  void Subtract(const Histogram& earlier);
 
   uint64_t count() const { return answers_ + failures_; }
   uint64_t failures() const { return failures_; }

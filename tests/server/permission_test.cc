@@ -11,6 +11,12 @@ User ConfinedTo(std::vector<std::string> prefixes, UserRole role = UserRole::kWr
   return {.name = "app", .role = role, .prefixes = std::move(prefixes)};
 }
 
+bool Holds(const KeyRange& range, const std::string& key) {
+  const auto& [lower, upper, prefix] = range;
+  return (!lower || (lower->inclusive ? key >= lower->key : key > lower->key)) &&
+         (!upper || (upper->inclusive ? key <= upper->key : key < upper->key));
+}
+
 TEST(CommandTable, LetsInOnlyTheCommandsOfALoginWithNoRole) {
   std::vector<std::string_view> names;
   for (const CommandSpec* spec : AllCommands()) {
@@ -57,9 +63,7 @@ TEST(User, IsAllowedNoRangeWithAKeyBeyondItsReach) {
       for (const auto& upper : bounds) {
         if (!user.CheckRange({lower, upper}).ok()) continue;
         for (const std::string& key : words) {
-          const bool from = !lower || (lower->inclusive ? key >= lower->key : key > lower->key);
-          const bool to = !upper || (upper->inclusive ? key <= upper->key : key < upper->key);
-          ASSERT_TRUE(!from || !to || user.Reaches(key)) << Quoted(prefix) << Quoted(key);
+          ASSERT_TRUE(!Holds({lower, upper}, key) || user.Reaches(key)) << Quoted(key);
         }
       }
     }

@@ -26,6 +26,7 @@ std::string_view NameOf(UserRole role);
 struct User {
   // Whether some keys are beyond its reach.
   bool confined() const { return prefixes.has_value(); }
+  bool unlimited() const { return role == UserRole::kAdmin && !confined(); }
   bool Reaches(std::string_view key) const;
 
   Status CheckRole(UserRole needed, std::string_view command) const;
