@@ -28,11 +28,11 @@ struct Target {
 
 extern const Target kResp, kHandshake, kToLeader, kToFollower, kQuestions, kAnswers, kLog,
     kManifest, kDelta, kTable, kBlob, kCacheRequests, kCacheReplies, kCsv, kJsonLines, kGreetings,
-    kToDeputy, kOldLog;
+    kToDeputy, kOldLog, kFilter;
 inline constexpr std::array kTargets = {
-    &kResp,         &kHandshake, &kToLeader,  &kToFollower, &kQuestions, &kAnswers,
-    &kLog,          &kManifest,  &kDelta,     &kTable,      &kBlob,      &kCacheRequests,
-    &kCacheReplies, &kCsv,       &kJsonLines, &kGreetings,  &kToDeputy,  &kOldLog};
+    &kResp,      &kHandshake, &kToLeader, &kToFollower, &kQuestions,     &kAnswers,      &kLog,
+    &kManifest,  &kDelta,     &kTable,    &kBlob,       &kCacheRequests, &kCacheReplies, &kCsv,
+    &kJsonLines, &kGreetings, &kToDeputy, &kOldLog,     &kFilter};
 
 // An input may hold several messages, records or blocks. A separator survives mutation better than
 // lengths would.
