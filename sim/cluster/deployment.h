@@ -21,7 +21,8 @@ struct NodeOptions {
   uint64_t disk_unit_bytes = 16 * kKiB;
   bool may_lead = true;
   std::string zone;
-  bool has_ledger = true;  // As with --cache-dir.
+  bool has_ledger = true;     // As with --cache-dir.
+  bool has_seat_log = false;  // As with --log-dir.
   // Otherwise all of the node's executors are one and the same.
   bool separate_threads = true;
   ClockError clock;

@@ -57,6 +57,7 @@ struct Machine::Run {
   std::unique_ptr<Cache> cache;
   std::unique_ptr<ReadAheadPool> read_ahead;
   std::unique_ptr<Ledger> ledger;
+  std::unique_ptr<SeatLog> seat_log;
   std::unique_ptr<Node> node;
   std::unique_ptr<Gateway> gateway;
   TaskScope protocol_tasks;
@@ -123,6 +124,7 @@ void Machine::Start() {
                         .tuning = options_.storage,
                         .read_ahead = run.read_ahead.get()};
   if (options_.has_ledger) run.ledger = std::make_unique<SimLedger>(ledger_);
+  if (options_.has_seat_log) run.seat_log = std::make_unique<SeatLog>(seat_drive_.Open(), cluster);
   run.node = std::make_unique<Node>(
       NodeEnvironment{
           .storage = storage,
@@ -134,6 +136,7 @@ void Machine::Start() {
           .compaction = thread(),
           .compressors = {thread(), thread()},
           .ledger = run.ledger.get(),
+          .seat_log = run.seat_log.get(),
           .host_clock = options_.host_clock ? host_clock : HostClock(),
           .trust_clock = options_.trust_clock,
           .trust_host_clock = options_.trust_host_clock,
@@ -155,6 +158,10 @@ void Machine::Start() {
 }
 
 Task<> Machine::Boot(Run& run) {
+  if (run.seat_log) {
+    const Status loaded = co_await run.seat_log->Load();
+    INVARIANT(loaded.ok(), "no simulated disk is another cluster's");
+  }
   if (const Status started = co_await run.node->Start(); !started.ok()) {
     spdlog::info("failed to start: {}", started.error());
     co_await Sleep(200ms);

@@ -8,6 +8,7 @@
 #include "cluster/node.h"
 #include "session/gateway.h"
 #include "sim/cluster/deployment.h"
+#include "sim/world/seat_drive.h"
 #include "sim/world/sim_disk.h"
 
 namespace varve::sim {
@@ -41,6 +42,7 @@ class Machine {
   // The newest process, even if it has ended.
   Process& process() const { return *process_; }
   SimDisk& disk() const;
+  SeatDrive& seat_drive() { return seat_drive_; }
   // These need serving().
   Node& node() const;
   ViewPtr view() const { return node().view(); }
@@ -64,6 +66,7 @@ class Machine {
   NodeOptions options_;
   Process* process_ = nullptr;
   std::map<ProcessId, Ended> ledger_;
+  SeatDrive seat_drive_{deployment_.world(), "seat of " + name_};
   std::shared_ptr<Run> run_;
 };
 

@@ -163,6 +163,18 @@ Task<Result<Identity>> NodeProcess::CheckStore(HiddenStoreGuard& guard) {
   co_return identity;
 }
 
+// With a directory for the log, a seat needs nothing of the cache's, which may then be lost freely.
+Task<Status> NodeProcess::OpenSeat(ClusterId cluster) {
+  if (options_.log_directory.empty()) {
+    if (!options_.cache.directory.empty()) ledger_ = LedgerIn(options_.cache.directory);
+    co_return kOk;
+  }
+  ledger_ = LedgerIn(options_.log_directory);
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<SeatDisk> disk, OpenSeatDisk(options_.log_directory));
+  seat_log_ = std::make_unique<SeatLog>(std::move(disk), cluster);
+  co_return co_await seat_log_->Load();
+}
+
 Task<Status> NodeProcess::CheckNote() {
   return OutwaitMisses<Done>(*store_, [this] { return note_->Check(*store_, format2::HasLost); });
 }
@@ -219,7 +231,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   CacheOptions cache = options_.cache;
   cache.peers = {transport_.get(), &sharing_, ports.self.peer_address};
   CO_ASSIGN_OR_RETURN(cache_, Cache::Open(*store_, identity.id, cache));
-  if (!cache.directory.empty()) ledger_ = LedgerIn(cache.directory);
+  CO_RETURN_IF_ERROR(co_await OpenSeat(identity.id));
   read_ahead_ = std::make_unique<ReadAheadPool>(cache.memory_bytes);
   const auto find_place = [this] {
     return FindPlace(*store_, options_.store.url, std::string(kIdentityName));
@@ -242,6 +254,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                         .compaction = &compaction_,
                         .compressors = AddressesOf<Executor>(compressors_),
                         .ledger = ledger_.get(),
+                        .seat_log = seat_log_.get(),
                         .host_clock = OpenHostClock(),
                         .trust_clock = options_.trust_clock,
                         .trust_host_clock = options_.trust_host_clock,

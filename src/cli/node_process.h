@@ -56,6 +56,7 @@ class NodeProcess {
   Task<Error> JudgeRefusal(Error error, bool has_worked, HiddenStoreGuard& guard);
   Task<Result<Identity>> CheckStore(HiddenStoreGuard& guard);
   void OpenTransport(const Identity& identity, std::unique_ptr<Listener> listener);
+  Task<Status> OpenSeat(ClusterId cluster);
   Task<Status> CheckNote();
   Task<> KeepNote(bool checked);
   void WatchWrites(ClusterId cluster);
@@ -80,6 +81,7 @@ class NodeProcess {
   std::unique_ptr<ReadAheadPool> read_ahead_;
   std::optional<ConfirmedNote> note_;
   std::unique_ptr<Ledger> ledger_;
+  std::unique_ptr<SeatLog> seat_log_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<Server> server_;
   bool tried_out_ = false;

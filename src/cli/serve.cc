@@ -131,6 +131,9 @@ Action DefineServe(CLI::App& command) {
   FromEnvironment(command.add_option("--cache-dir", options->cache.directory,
                                      "This node's own directory, for its disk cache"))
       ->type_name("DIR");
+  FromEnvironment(command.add_option("--log-dir", options->log_directory,
+                                     "Its own directory on a lasting disk, for the log's tail"))
+      ->type_name("DIR");
   FromEnvironment(AddAddress(command, "--listen", options->listen, "Where clients connect"));
   FromEnvironment(AddAddress(command, "--peer-listen", options->peer_listen,
                              "Where other nodes connect; by default --listen's port + 1000"));

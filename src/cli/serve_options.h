@@ -19,6 +19,7 @@ struct ServeOptions {
   StoreOptions store{.may_be_unmounted = true};
   std::string name;
   std::string zone;
+  std::string log_directory;
   Address listen{kDefaultHost, kDefaultPort};
   // Without a host, these two follow `listen`.
   Address peer_listen;

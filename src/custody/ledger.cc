@@ -1,15 +1,14 @@
 #include "custody/ledger.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 
 #include <mutex>
 #include <optional>
 
 #include "base/hooks.h"
+#include "custody/lasting_directory.h"
 #include "store/directory/mount.h"
 #include "store/file.h"
 #include "store/place.h"
@@ -58,18 +57,6 @@ class LedgerFile {
   }
 
  private:
-  // A panel that is lost with its ledgers needs an operator, so such a node takes no seat.
-  Status CheckLasting(const File& directory) const {
-    struct statfs file_system{};
-    if (fstatfs(directory.fd(), &file_system) != 0) return SystemError("statfs", directory_);
-    const auto type = static_cast<uint32_t>(file_system.f_type);
-    if (type != OVERLAYFS_SUPER_MAGIC && type != TMPFS_MAGIC && type != RAMFS_MAGIC) return kOk;
-    return MakeError(
-        ErrorCode::kInvalid,
-        "{} is in memory or in a container's own layer, and would be lost with it: use a volume",
-        directory_);
-  }
-
   // The lock is given up only with a file that nobody can open again.
   Result<const File*> Lock(const File& directory, int flags) {
     if (locked_ && !locked_->Deleted()) return &*locked_;

@@ -7,6 +7,7 @@
 #include "base/transport.h"
 #include "cluster/replica/freezes.h"
 #include "custody/ledger.h"
+#include "custody/seat_log.h"
 #include "table/storage.h"
 
 namespace varve {
@@ -31,8 +32,9 @@ struct NodeEnvironment {
   Executor* compaction = nullptr;
   // Help with flushes and compactions when writes are heavy. There may be none.
   std::vector<Executor*> compressors;
-  Ledger* ledger = nullptr;  // A node that has none is never a deputy.
-  HostClock host_clock;      // May be null.
+  Ledger* ledger = nullptr;     // A node that has none is never a deputy.
+  SeatLog* seat_log = nullptr;  // A node that has none takes no durable seat.
+  HostClock host_clock;         // May be null.
   // The operator says that the monotonic clock runs on while the machine is frozen.
   bool trust_clock = false;
   // The same of `host_clock`, which stops if the host is itself a guest that is frozen.

@@ -1,0 +1,83 @@
+#include "custody/seat_frames.h"
+
+#include <algorithm>
+#include <optional>
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/envelope.h"
+#include "base/hooks.h"
+
+namespace varve {
+namespace {
+
+constexpr size_t kLengthBytes = sizeof(uint64_t);
+constexpr std::string_view kHolderName = "holder";
+constexpr std::string_view kGroupName = "group";
+
+size_t BlocksFor(size_t envelope_bytes) {
+  return (kLengthBytes + envelope_bytes + kSeatBlockBytes - 1) / kSeatBlockBytes * kSeatBlockBytes;
+}
+
+// No cluster's id goes into the checksum, so that another cluster's frame is told from damage.
+template <typename T>
+Bytes Framed(std::string_view name, const T& value) {
+  const Bytes envelope = Seal(ClusterId{}, name, value);
+  const size_t size = BlocksFor(envelope.size());
+  return Bytes::Fill(size, [&](char* out) {
+    boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(out), envelope.size());
+    std::fill(std::ranges::copy(envelope.view(), out + kLengthBytes).out, out + size, '\0');
+  });
+}
+
+template <typename T>
+std::vector<T> FramesIn(std::string_view name, const Bytes& file) {
+  std::vector<T> found;
+  for (size_t offset = 0; offset + kLengthBytes <= file.size();) {
+    const uint64_t length = boost::endian::load_little_u64(
+        reinterpret_cast<const unsigned char*>(file.data() + offset));
+    Result<T> value = Unseal<T>(ClusterId{}, name, file.Slice(offset + kLengthBytes, length));
+    offset += value.ok() ? BlocksFor(length) : kSeatBlockBytes;
+    if (value.ok()) found.push_back(*std::move(value));
+  }
+  return found;
+}
+
+}  // namespace
+
+Bytes FrameOf(const SeatHolder& holder) { return Framed(kHolderName, holder); }
+Bytes FrameOf(const SeatGroup& group) { return Framed(kGroupName, group); }
+
+std::vector<SeatHolder> HoldersIn(const Bytes& file) {
+  return FramesIn<SeatHolder>(kHolderName, file);
+}
+std::vector<SeatGroup> GroupsIn(const Bytes& file) { return FramesIn<SeatGroup>(kGroupName, file); }
+
+SeatTail TailOnDisk(const Panel& panel, Slot after, std::span<const SeatHolder> holders,
+                    std::vector<SeatGroup> groups) {
+  SeatTail tail;
+  for (const Panel::Seat& seat : panel.seats) {
+    if (std::ranges::count(holders, seat.process, &SeatHolder::process) > 0) {
+      tail.seats.push_back(seat.process);
+    }
+  }
+  std::erase_if(groups, [&](const SeatGroup& group) {
+    return group.panel != panel.id || std::ranges::count(tail.seats, group.process) == 0;
+  });
+  std::ranges::sort(groups, {}, &SeatGroup::number);
+  std::optional<uint64_t> next;
+  for (SeatGroup& group : groups) {
+    tail.confirmed = std::max(tail.confirmed, group.confirmed);
+    std::erase_if(group.entries, [after](const SeatEntry& entry) { return entry.slot <= after; });
+    if (group.entries.empty()) continue;
+    const bool follows =
+        next ? group.number == *next : group.entries.front().BeginsSlotAfter(after);
+    tail.damaged |= !follows && !PLANTED_BUG("gap_in_seat_passed_over");
+    if (tail.damaged) continue;
+    next = group.number + 1;
+    std::ranges::move(group.entries, std::back_inserter(tail.entries));
+  }
+  return tail;
+}
+
+}  // namespace varve
