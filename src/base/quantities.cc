@@ -16,10 +16,17 @@ constexpr std::array<std::pair<std::string_view, uint64_t>, 5> kSizeUnits = {
 
 Result<Duration> ParseDuration(std::string_view text) {
   constexpr absl::Duration kLongest = absl::Hours(24 * 365 * 100);
+  // The library's largest unit is the hour, so leading days are read as hours, and multiplied.
+  const size_t unit = text.find_first_not_of("0123456789.");
+  const bool has_days = unit != std::string_view::npos && text[unit] == 'd';
+  const std::string days = has_days ? std::string(text.substr(0, unit)) + "h" : "0s";
+  const std::string rest = has_days ? "0s" + std::string(text.substr(unit + 1)) : std::string(text);
+  absl::Duration in_hours;
   absl::Duration parsed;
-  if (!absl::ParseDuration(std::string(text), &parsed) || parsed < absl::ZeroDuration() ||
-      parsed > kLongest) {
-    return MakeError(ErrorCode::kInvalid, "{} is not a duration such as 250ms, 2s, 10m or 1h",
+  const bool read = absl::ParseDuration(days, &in_hours) && absl::ParseDuration(rest, &parsed);
+  parsed += 24 * in_hours;
+  if (!read || parsed < absl::ZeroDuration() || parsed > kLongest) {
+    return MakeError(ErrorCode::kInvalid, "{} is not a duration such as 250ms, 2s, 10m, 1h or 7d",
                      Quoted(text));
   }
   return absl::ToChronoMicroseconds(parsed);

@@ -122,7 +122,10 @@ TEST(Units, ComeBackAsTheyWereWritten) {
   }
   EXPECT_EQ(*ParseSize("64MiB"), 64 * kMiB);
   EXPECT_EQ(*ParseSize("0"), 0U);
-  for (const char* text : {"", "-1s", "5", "inf", "1 s"}) EXPECT_FALSE(ParseDuration(text).ok());
+  EXPECT_EQ(*ParseDuration("7d"), 7 * 24h);
+  EXPECT_EQ(*ParseDuration("1.5d30m"), 36h + 30min);
+  for (const char* text : {"", "-1s", "5", "inf", "1 s", "d", "1d5", "1d-1h", "1h2d", "40000d"})
+    EXPECT_FALSE(ParseDuration(text).ok()) << text;
   for (const char* text : {"", "-1", "1GB", "99999999999TiB"}) EXPECT_FALSE(ParseSize(text).ok());
 }
 

@@ -27,20 +27,14 @@ Status TakeBound(Arguments& arguments, bool inclusive, std::optional<Bound>& bou
 }
 
 Status TakeRangeOption(Arguments& arguments, bool paged, RangeQuery& query) {
-  if (arguments.Take("from")) return TakeBound(arguments, true, query.range.lower);
-  if (arguments.Take("after")) return TakeBound(arguments, false, query.range.lower);
-  if (arguments.Take("to")) return TakeBound(arguments, true, query.range.upper);
-  if (arguments.Take("before")) return TakeBound(arguments, false, query.range.upper);
-  if (query.range.prefix.empty() && arguments.Take("prefix")) {
-    ASSIGN_OR_RETURN(query.range.prefix, TakeBoundKey(arguments));
-  } else if (paged && arguments.Take("limit")) {
+  if (paged && arguments.Take("limit")) {
     ASSIGN_OR_RETURN(query.limit, arguments.Limit());
   } else if (paged && arguments.Take("rev")) {
     query.reverse = true;
   } else if (paged && arguments.Take("keysonly")) {
     query.keys_only = true;
   } else {
-    return arguments.Unexpected();
+    return TakeRangeBound(arguments, query.range);
   }
   return kOk;
 }
@@ -155,6 +149,16 @@ void UnwrapDeadline(Request& request) {
   if (request.deadline().ts || !IsWord(request[0], "withdeadline")) return;
   const Result<Ending> ending = ParseEnding(request, 2, request.size());
   if (ending.ok() && ending->deadline.ts) request.Unwrap(ending->deadline);
+}
+
+Status TakeRangeBound(Arguments& arguments, KeyRange& range) {
+  if (arguments.Take("from")) return TakeBound(arguments, true, range.lower);
+  if (arguments.Take("after")) return TakeBound(arguments, false, range.lower);
+  if (arguments.Take("to")) return TakeBound(arguments, true, range.upper);
+  if (arguments.Take("before")) return TakeBound(arguments, false, range.upper);
+  if (!range.prefix.empty() || !arguments.Take("prefix")) return arguments.Unexpected();
+  ASSIGN_OR_RETURN(range.prefix, TakeBoundKey(arguments));
+  return kOk;
 }
 
 Result<RangeQuery> ParseRange(const Request& request, bool paged) {

@@ -67,6 +67,8 @@ Result<Ending> ParseEnding(const Request& request, size_t least, size_t most);
 // alone.
 void UnwrapDeadline(Request& request);
 
+// Steps over one of RANGE's bounds, and fails if something else is next.
+Status TakeRangeBound(Arguments& arguments, KeyRange& range);
 // RANGE's options from the third word on. Without `paged`, only its bounds.
 Result<RangeQuery> ParseRange(const Request& request, bool paged);
 
