@@ -116,6 +116,7 @@ struct MockS3::Server {
     for (http::request<http::string_body> in; http::read(socket, buffer, in, error), !error;
          in = {}) {
       const Response response = Answer(in);
+      if (response.after.valid()) response.after.wait();
       if (response.status == Response::kStall) return;
       if (response.status == Response::kHangUp) break;
       http::response<http::string_body> out;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <map>
 #include <memory>
 #include <string>
@@ -90,6 +91,7 @@ class MockS3 {
     std::string date;
     std::string server = "AmazonS3";
     std::map<std::string, std::string> headers = {{"x-amz-request-id", "1"}};
+    std::shared_future<void> after;  // If valid, it is held back until then.
   };
 
   using Handler = std::function<Response(const Request&)>;

@@ -58,7 +58,9 @@ void S3Channel::LetWaitersIn() {
   const auto abandoned = [](const Waiter& waiter) {
     return waiter.abandoned && waiter.abandoned();
   };
-  while (!waiting_.empty() && (active_ < window_.size() || abandoned(waiting_.front()))) {
+  // A store that is slow to take new connections must not be sent one for each that is overtaken.
+  const size_t places = window_.SizeWithout(loop_.unanswered_connections());
+  while (!waiting_.empty() && (active_ < places || abandoned(waiting_.front()))) {
     const Waiter& oldest = waiting_.front();
     const Duration waited = Elapsed(oldest.since, Now());
     const bool jammed = options_.newest_first && !abandoned(oldest) &&
@@ -180,7 +182,8 @@ Task<> S3Channel::SendCopy(const S3Request& request, Race& race) {
   race.winner.Set(std::move(answer));
 }
 
-// A copy can stall or fail too. Each replaces the one before, so at most two share the link.
+// A copy can stall or fail too. Each replaces the one before, so at most two large ones share the
+// link.
 Task<> S3Channel::SendCopyIfSlow(const S3Request& request, Race& race, HedgeTimer& timer) {
   const Instant start = Now();
   const Duration patience = timer.patience();

@@ -3,26 +3,31 @@
 #include <algorithm>
 #include <array>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 
 #include "base/async.h"
+#include "base/counter.h"
 #include "base/future.h"
 #include "base/quick_resends.h"
 
 namespace varve {
 namespace {
 
-constexpr size_t kMaxResponseBytes = 1 * kGiB;
+Counter connections("store_connections", "Connections opened to an S3 store.");
 
-int OnLogSocket(void* /*data*/, curl_socket_t socket, curlsocktype /*purpose*/) {
-  ResendQuickly(socket);
-  return CURL_SOCKOPT_OK;
-}
+constexpr size_t kMaxResponseBytes = 1 * kGiB;
+// A larger response that nobody wants costs the link more than a new connection does.
+constexpr size_t kMostUnwantedBytes = 128 * kKiB;
+// MinIO locks a name until its upload ends, and one that is stuck on its way ends only by a close.
+constexpr Duration kUnwantedWritePatience = 500ms;
+
+}  // namespace
 
 // NOLINTBEGIN(google-runtime-int): libcurl's options are of type long.
 
 // One request, which is under way while this lives.
-class Transfer {
+class HttpLoop::Transfer {
  public:
   // Where it is sent.
   struct Way {
@@ -31,9 +36,13 @@ class Transfer {
     std::shared_ptr<CURLSH> pool;
   };
 
-  Transfer(CURLM* multi, Way way, const HttpRequest& request, const std::string& ca_file,
+  Transfer(CURLM* multi, Way way, HttpRequest to_send, const std::string& ca_file,
            bool quick_resends)
-      : multi_(multi), way_(std::move(way)), request_(request) {
+      : multi_(multi),
+        way_(std::move(way)),
+        request_(std::move(to_send)),
+        quick_resends_(quick_resends) {
+    const HttpRequest& request = request_;
     if (!way_.addresses.empty()) addresses_ = curl_slist_append(nullptr, way_.addresses.c_str());
     Set(CURLOPT_RESOLVE, addresses_);
     Set(CURLOPT_SHARE, way_.pool.get());
@@ -63,7 +72,8 @@ class Transfer {
     if (!ca_file.empty()) Set(CURLOPT_CAINFO, ca_file.c_str());
     // With a directory of authorities as well, libcurl parses the file for every connection.
     Set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
-    if (quick_resends) Set(CURLOPT_SOCKOPTFUNCTION, &OnLogSocket);
+    Set(CURLOPT_SOCKOPTFUNCTION, &Transfer::OnNewSocket);
+    Set(CURLOPT_SOCKOPTDATA, this);
     Set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
     Set(CURLOPT_PATH_AS_IS, 1L);
     Set(CURLOPT_NOSIGNAL, 1L);
@@ -88,12 +98,25 @@ class Transfer {
 
   Future<Result<HttpResponse>> response() const { return response_.future(); }
 
+  bool reads() const { return request_.method == "GET" || request_.method == "HEAD"; }
+  bool opened_connection() const { return opened_connection_; }
+  const CURLSH* pool() const { return way_.pool.get(); }
+
+  // Says whether it is worth running to its end all the same.
+  bool Abandon() {
+    abandoned_ = true;
+    curl_off_t uploaded = 0;
+    curl_easy_getinfo(easy_, CURLINFO_SIZE_UPLOAD_T, &uploaded);
+    return !finished_ && !request_.pace && std::cmp_equal(uploaded, request_.body.size());
+  }
+
   void Finish(CURLcode outcome) {
+    finished_ = true;
     if (outcome != CURLE_OK) {
       return response_.Set(Error{ErrorCode::kUnavailable,
                                  error_[0] != 0 ? error_.data() : curl_easy_strerror(outcome)});
     }
-    way_.endpoint.OnHeard(Now());
+    way_.endpoint.OnHeard(varve::Now());
     long status = 0;
     curl_easy_getinfo(easy_, CURLINFO_RESPONSE_CODE, &status);
     HttpResponse response{static_cast<int>(status), Bytes(std::move(body_))};
@@ -134,10 +157,17 @@ class Transfer {
   }
 
  private:
+  static int OnNewSocket(Transfer* transfer, curl_socket_t socket, curlsocktype /*purpose*/) {
+    connections.Add();
+    transfer->opened_connection_ = true;
+    if (transfer->quick_resends_) ResendQuickly(socket);
+    return CURL_SOCKOPT_OK;
+  }
+
   static int OnSend(Transfer* transfer, char* /*server*/, char* /*own*/, int /*server_port*/,
                     int /*own_port*/) {
     ++transfer->sends_;
-    return CURL_PREREQFUNC_OK;
+    return transfer->abandoned_ && !transfer->reads() ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
   }
 
   static size_t Supply(char* buffer, size_t /*one*/, size_t size, Transfer* transfer) {
@@ -159,14 +189,15 @@ class Transfer {
   }
 
   static size_t Receive(char* data, size_t /*one*/, size_t size, Transfer* transfer) {
-    transfer->way_.endpoint.OnHeard(Now());
+    transfer->way_.endpoint.OnHeard(varve::Now());
     std::string& body = transfer->body_;
     curl_off_t length = 0;
     if (body.empty()) {
       curl_easy_getinfo(transfer->easy_, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &length);
     }
     const size_t needed = length > 0 ? length : body.size() + size;
-    if (needed > kMaxResponseBytes) return CURL_WRITEFUNC_ERROR;
+    if (needed > (transfer->abandoned_ ? kMostUnwantedBytes : kMaxResponseBytes))
+      return CURL_WRITEFUNC_ERROR;
     body.reserve(needed);
     body.append(data, size);
     return size;
@@ -193,11 +224,15 @@ class Transfer {
 
   CURLM* multi_;
   const Way way_;
-  const HttpRequest& request_;
+  const HttpRequest request_;
+  const bool quick_resends_;
   CURL* easy_ = curl_easy_init();
   curl_slist* headers_ = nullptr;
   curl_slist* addresses_ = nullptr;
   std::array<char, CURL_ERROR_SIZE> error_{};
+  bool opened_connection_ = false;
+  bool abandoned_ = false;
+  bool finished_ = false;
   int sends_ = 0;
   size_t sent_ = 0;
   size_t allowed_ = 0;
@@ -205,6 +240,8 @@ class Transfer {
   std::string body_;
   Promise<Result<HttpResponse>> response_;
 };
+
+namespace {
 
 CURLM* NewMulti(size_t pooled_connections) {
   static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
@@ -229,6 +266,7 @@ HttpLoop::HttpLoop(Endpoint& endpoint, size_t pooled_connections, std::string ca
     : endpoint_(endpoint),
       ca_file_(std::move(ca_file)),
       quick_resends_(quick_resends),
+      pooled_connections_(pooled_connections),
       multi_(NewMulti(pooled_connections)),
       pool_(NewPool()),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
@@ -248,14 +286,38 @@ void HttpLoop::Stop() {
 Task<Result<HttpResponse>> HttpLoop::Send(HttpRequest request) {
   Endpoint::Route route = endpoint_.CurrentRoute(Now());
   if (std::exchange(pool_route_, route.number) != route.number) DropConnections();
-  Transfer transfer(multi_, {endpoint_, std::move(route.addresses), pool_}, request, ca_file_,
-                    quick_resends_);
+  if (++awaited_ + abandoned_.size() > pooled_connections_ && !abandoned_.empty()) {
+    abandoned_.erase(abandoned_.begin());
+  }
+  const bool paced = request.pace != nullptr;
+  auto transfer = std::make_unique<Transfer>(
+      multi_, Transfer::Way{endpoint_, std::move(route.addresses), pool_}, std::move(request),
+      ca_file_, quick_resends_);
+  const absl::Cleanup leave = [&] {
+    --awaited_;
+    KeepIfWorthFinishing(std::move(transfer));
+  };
   TaskScope pacing;
-  if (request.pace) pacing.Spawn(transfer.Pace());
-  co_return co_await transfer.response();
+  if (paced) pacing.Spawn(transfer->Pace());
+  co_return co_await transfer->response();
 }
 
-void HttpLoop::DropConnections() { pool_ = NewPool(); }
+void HttpLoop::KeepIfWorthFinishing(std::unique_ptr<Transfer> transfer) {
+  if (!transfer->Abandon() || transfer->pool() != pool_.get()) return;
+  const std::shared_ptr<Transfer>& kept = abandoned_.emplace_back(std::move(transfer));
+  if (kept->reads()) return;
+  PostAt(Now() + kUnwantedWritePatience,
+         [this, write = std::weak_ptr(kept)] { std::erase(abandoned_, write.lock()); });
+}
+
+size_t HttpLoop::unanswered_connections() const {
+  return std::ranges::count_if(abandoned_, &Transfer::opened_connection);
+}
+
+void HttpLoop::DropConnections() {
+  abandoned_.clear();
+  pool_ = NewPool();
+}
 
 void HttpLoop::Post(Callback callback) {
   std::unique_lock lock(mutex_);
@@ -284,6 +346,7 @@ void HttpLoop::Run(const std::stop_token& stop) {
     FinishTransfers();
   }
   tasks().Cancel();
+  abandoned_.clear();
 }
 
 void HttpLoop::RunCallbacks() {
@@ -304,6 +367,7 @@ void HttpLoop::FinishTransfers() {
     void* transfer = nullptr;
     curl_easy_getinfo(done->easy_handle, CURLINFO_PRIVATE, &transfer);
     static_cast<Transfer*>(transfer)->Finish(done->data.result);
+    std::erase_if(abandoned_, [transfer](const auto& kept) { return kept.get() == transfer; });
   }
 }
 

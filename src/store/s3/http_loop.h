@@ -60,9 +60,12 @@ class HttpLoop final : public Executor {
   HttpLoop(Endpoint& endpoint, size_t pooled_connections, std::string ca_file, bool quick_resends);
   ~HttpLoop() override;
 
-  // Call on this executor. Fails with kUnavailable if no whole response comes. Cancelling it closes
-  // its connection.
+  // Call on this executor. Fails with kUnavailable if no whole response comes. If it is cancelled,
+  // a small response is still read, so that the connection can be used again.
   Task<Result<HttpResponse>> Send(HttpRequest request);
+  // Call on this executor. Counts the cancelled requests that opened a connection, on which
+  // nothing has been answered yet.
+  size_t unanswered_connections() const;
   // Call on this executor. Later requests use none of the connections made so far.
   void DropConnections();
   // Ends the thread and cancels its tasks.
@@ -75,6 +78,9 @@ class HttpLoop final : public Executor {
   uint64_t Random() override { return random_(); }
 
  private:
+  class Transfer;
+
+  void KeepIfWorthFinishing(std::unique_ptr<Transfer> transfer);
   void Run(const std::stop_token& stop);
   void RunCallbacks();
   void FinishTransfers();
@@ -83,11 +89,15 @@ class HttpLoop final : public Executor {
   Endpoint& endpoint_;
   const std::string ca_file_;
   const bool quick_resends_;
+  const size_t pooled_connections_;
   CurlPoller poller_;
   CURLM* multi_;
   // The connections of one route. Transfers keep an earlier route's alive until they end.
   std::shared_ptr<CURLSH> pool_;
   uint64_t pool_route_ = 0;
+  size_t awaited_ = 0;  // Transfers that have a caller.
+  // Those that have none any more, oldest first.
+  std::vector<std::shared_ptr<Transfer>> abandoned_;
   std::mt19937_64 random_{std::random_device()()};
   std::multimap<Instant, Callback> timers_;
   std::mutex mutex_;

@@ -21,6 +21,11 @@ class Window {
         size_(std::min(2 * least_, most_)) {}
 
   size_t size() const { return static_cast<size_t>(std::min(size_, ceiling_)); }
+  // The same, less `taken` places, as far as the least allows.
+  size_t SizeWithout(size_t taken) const {
+    const size_t least = std::min(size(), static_cast<size_t>(least_));
+    return size() - std::min(taken, size() - least);
+  }
 
   // `full` says whether the window was holding requests back.
   void Record(Instant now, Duration to_first_byte, bool full) {
