@@ -5,12 +5,42 @@
 namespace varve::sim {
 namespace {
 
+bool HasEnded(Timestamp expires_ts, Timestamp now) {
+  return expires_ts > Timestamp{} && now >= expires_ts;
+}
+
+// The newest version at `at`, unless it has expired by `now`.
 template <typename Versions>
-Entry EntryAt(const Versions& versions, Timestamp at) {
+Entry EntryAt(const Versions& versions, Timestamp at, Timestamp now) {
   const auto newest = versions.lower_bound(at);
   if (newest == versions.end()) return {};
-  const auto& [version, value] = *newest;
-  return value ? Entry{version, *value, value->size()} : Entry{};
+  const auto& [value, expires_ts] = newest->second;
+  if (!value || HasEnded(expires_ts, now)) return {};
+  return {newest->first, *value, value->size(), expires_ts};
+}
+
+// When a key expires after a write at `now`. Unset if the write's condition leaves that alone.
+std::optional<Timestamp> NewExpiry(const Expiry& expiry, Timestamp now, Timestamp old) {
+  Timestamp asked;
+  if (expiry.kind == Expiry::Kind::kKeep) asked = old;
+  if (expiry.kind == Expiry::Kind::kAfter) asked = now + expiry.time;
+  if (expiry.kind == Expiry::Kind::kAt) asked = Timestamp{} + expiry.time;
+  const bool had = old != Timestamp{};
+  const bool has = asked != Timestamp{};
+  const auto wants = [&](int condition) { return (expiry.conditions & condition) != 0; };
+  if ((wants(Expiry::kIfNone) && had) || (wants(Expiry::kIfSet) && !had) ||
+      (wants(Expiry::kIfLater) && (!had || (has && asked <= old))) ||
+      (wants(Expiry::kIfSooner) && (!has || (had && asked >= old)))) {
+    return std::nullopt;
+  }
+  return asked;
+}
+
+std::optional<Timestamp> NewExpiry(const Commit& commit, const Op& op, Timestamp now,
+                                   const Entry& old) {
+  const Expiry usual = op.kind == OpKind::kIncrement ? Expiry::Keep() : Expiry{};
+  const Expiry* given = ExpiryOf(commit, op);
+  return NewExpiry(given != nullptr ? *given : usual, now, old.expires_ts);
 }
 
 std::optional<int64_t> Incremented(const Entry& entry, int64_t delta) {
@@ -48,14 +78,18 @@ const Oracle::Rows& Oracle::rows() const {
     folded_ = next->first;
     for (const Op& op : next->second.ops) {
       Versions& versions = rows_[op.key];
-      const Entry before = EntryAt(versions, folded_);
-      if (op.kind == OpKind::kDelete || op.kind == OpKind::kDel) {
-        if (before.present()) versions[folded_] = std::nullopt;
-      } else if (op.kind == OpKind::kIncrement) {
-        versions[folded_] = Bytes(std::to_string(Incremented(before, op.delta).value_or(0)));
-      } else if (op.kind != OpKind::kCheck) {
-        versions[folded_] = op.value;
+      if (op.kind == OpKind::kCheck || op.kind == OpKind::kReap) continue;
+      const Entry before = EntryAt(versions, folded_, folded_);
+      const std::optional<Timestamp> expiry = NewExpiry(next->second, op, folded_, before);
+      if (op.kind == OpKind::kExpire && (!before.present() || !expiry)) continue;
+      Version after{op.kind == OpKind::kExpire ? before.value : op.value,
+                    expiry.value_or(before.expires_ts)};
+      if (op.kind == OpKind::kIncrement) {
+        after.value = Bytes(std::to_string(Incremented(before, op.delta).value_or(0)));
       }
+      const bool deletes = op.kind == OpKind::kDelete || op.kind == OpKind::kDel ||
+                           HasEnded(after.expires_ts, folded_);
+      if (!deletes || before.present()) versions[folded_] = deletes ? Version{} : after;
     }
   }
   return rows_;
@@ -65,16 +99,18 @@ Result<int64_t> Oracle::Judge(Timestamp at, const Commit& commit) const {
   int64_t deleted = 0;
   std::optional<int64_t> sum;
   for (const Op& op : commit.ops) {
-    const Entry entry = Get(at, op.key);
-    const std::vector<HistoryEntry> history = History(at, op.key);
+    const auto [entry, changed_ts] = Before(at, op.key);
     const auto changed_since = [&](std::optional<Timestamp> read_at) {
-      return read_at && !history.empty() && history.front().version > *read_at;
+      return read_at && changed_ts > *read_at;
     };
     if (!KindAllows(op.kind, entry) || op.if_version.value_or(entry.version) != entry.version ||
         changed_since(commit.read_at) || changed_since(op.read_at)) {
       return Error{ErrorCode::kConflict, op.key};
     }
     if (entry.present() && (op.kind == OpKind::kDelete || op.kind == OpKind::kDel)) ++deleted;
+    if (entry.present() && op.kind == OpKind::kExpire && NewExpiry(commit, op, at + 1us, entry)) {
+      ++deleted;
+    }
     if (op.kind != OpKind::kIncrement) continue;
     sum = Incremented(entry, op.delta);
     if (!sum) return Error{ErrorCode::kInvalid, op.key};
@@ -82,9 +118,19 @@ Result<int64_t> Oracle::Judge(Timestamp at, const Commit& commit) const {
   return sum.value_or(deleted);
 }
 
+std::pair<Entry, Timestamp> Oracle::Before(Timestamp at, const std::string& key) const {
+  const auto found = rows().find(key);
+  if (found == rows_.end()) return {};
+  const auto newest = found->second.lower_bound(at);
+  if (newest == found->second.end()) return {};
+  const Timestamp now = std::min(at, Timestamp::Max() - 1us) + 1us;
+  const Timestamp expires_ts = newest->second.expires_ts;
+  return {EntryAt(found->second, at, now), HasEnded(expires_ts, now) ? expires_ts : newest->first};
+}
+
 Entry Oracle::Get(Timestamp at, const std::string& key) const {
   const auto found = rows().find(key);
-  return found == rows_.end() ? Entry{} : EntryAt(found->second, at);
+  return found == rows_.end() ? Entry{} : EntryAt(found->second, at, at);
 }
 
 std::vector<PageRow> Oracle::Scan(Timestamp at, const KeyRange& range) const {
@@ -94,7 +140,7 @@ std::vector<PageRow> Oracle::Scan(Timestamp at, const KeyRange& range) const {
     const auto& [key, versions] = *row;
     if (!Contains(range, key)) {
       if (key > first) break;
-    } else if (const Entry entry = EntryAt(versions, at); entry.present()) {
+    } else if (const Entry entry = EntryAt(versions, at, at); entry.present()) {
       found.push_back({key, entry.value.view(), entry.version});
     }
   }
@@ -106,9 +152,23 @@ std::vector<HistoryEntry> Oracle::History(Timestamp at, const std::string& key) 
   const auto found = rows().find(key);
   if (found == rows_.end()) return history;
   for (auto row = found->second.lower_bound(at); row != found->second.end(); ++row) {
-    history.push_back({row->first, row->second});
+    const auto& [value, expires_ts] = row->second;
+    if (HasEnded(expires_ts, at)) history.push_back({expires_ts});
+    history.push_back({row->first, value});
+    at = row->first - 1us;
   }
   return history;
+}
+
+std::set<Timestamp> Oracle::Expiries() const {
+  std::set<Timestamp> times;
+  for (const auto& [key, versions] : rows()) {
+    Timestamp until = Timestamp::Max();
+    for (const auto& [ts, version] : versions) {
+      if (HasEnded(version.expires_ts, std::exchange(until, ts))) times.insert(version.expires_ts);
+    }
+  }
+  return times;
 }
 
 }  // namespace varve::sim

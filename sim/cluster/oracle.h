@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,7 @@ class Oracle {
   // Applies the commit without judging it. Commits may come in any order, and again.
   void Apply(Timestamp ts, const Commit& commit);
 
-  // The receipt's number if the commit came just after `at`, or kConflict or kInvalid.
+  // The receipt's number if the commit came 1 us after `at`, or kConflict or kInvalid.
   Result<int64_t> Judge(Timestamp at, const Commit& commit) const;
 
   Entry Get(Timestamp at, const std::string& key) const;
@@ -25,13 +26,22 @@ class Oracle {
   std::vector<PageRow> Scan(Timestamp at, const KeyRange& range = {}) const;
   // Newest first, back to the beginning.
   std::vector<HistoryEntry> History(Timestamp at, const std::string& key) const;
+  // The timestamps at which a key expired, or will unless it is written first.
+  std::set<Timestamp> Expiries() const;
 
  private:
-  using Versions = std::map<Timestamp, std::optional<Bytes>, std::greater<>>;
+  // A key expires as if it had been deleted then, unless it has a later version by then.
+  struct Version {
+    std::optional<Bytes> value;
+    Timestamp expires_ts;
+  };
+  using Versions = std::map<Timestamp, Version, std::greater<>>;
   using Rows = std::map<std::string, Versions>;
 
   // Folds the commits that are not yet in `rows_`.
   const Rows& rows() const;
+  // What a commit 1 us after `at` finds of the key, and when that last changed.
+  std::pair<Entry, Timestamp> Before(Timestamp at, const std::string& key) const;
 
   std::map<Timestamp, Commit> commits_;
   mutable Rows rows_;

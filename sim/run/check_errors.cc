@@ -51,7 +51,7 @@ class ErrorChecker {
     const WorldTime began = Began(operation);
     if (!operation.error || IsVerdict(operation) || IsTooLarge(operation)) return;
     if (operation.presumed_late()) return;  // CheckWrites holds it to the truth.
-    if (IsAgeInDoubt(operation)) return;
+    if (IsAgeInDoubt(operation) || CopyWasOvertaken(operation)) return;
     if (IsFailedHandover(operation)) return CheckHandover(operation);
     if (operation.Is(ErrorCode::kCorrupt)) CheckDamage(operation, began);
     const ErrorRule* closest = nullptr;
@@ -120,6 +120,23 @@ class ErrorChecker {
       const WorldTime sent = truth_.LastMomentAtOrBefore(doubt.first).value_or(0s);
       return sent + kMaxLag - kAgeDoubt <= operation.answered - age &&
              operation.sent - age - kAgeDoubt <= doubt.second.seen;
+    });
+  }
+
+  // A change of expiry copies a large value, in vain if another write of the key commits meanwhile.
+  bool CopyWasOvertaken(const Operation& operation) const {
+    if (operation.error->message.find("could not be copied") == std::string::npos) return false;
+    const auto overtakes = [&](const Op& op, const Write& other) {
+      const auto was_under_way = [&](const Operation* copy) {
+        return copy->sent <= operation.answered &&
+               (!copy->ok() || copy->answered + kLongestHeartbeat >= operation.sent);
+      };
+      return other.committed && std::ranges::any_of(other.copies, was_under_way) &&
+             std::ranges::count(other.commit.ops, op.key, &Op::key) > 0;
+    };
+    return std::ranges::any_of(operation.As<CommitCall>()->write->commit.ops, [&](const Op& op) {
+      return op.kind == OpKind::kExpire &&
+             std::ranges::any_of(history_.writes, std::bind_front(overtakes, std::cref(op)));
     });
   }
 

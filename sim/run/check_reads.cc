@@ -46,6 +46,7 @@ class ReadChecker {
     Expect(Advance(ts) == ts, "a connection never reads before what it has written or read");
     if (when.kind == When::Kind::kLatest) {
       Expect(ts >= truth_.LowerBound(operation_->sent), "LATEST is linearizable");
+      Expect(ts >= truth_.NewestExpirySeen(operation_->sent), "an expired key never comes back");
     } else {
       Expect(ts >= truth_.LowerBound(operation_->sent - kMostStaleness),
              "RECENT is at most 5 s stale");
@@ -159,6 +160,7 @@ class ReadChecker {
     const auto right = [&](const std::string& key, const Entry& entry) {
       const Entry truth = oracle_.Get(call.answer.ts, key);
       return entry.version == truth.version && entry.value_size == truth.value_size &&
+             entry.expires_ts == truth.expires_ts &&
              entry.value ==
                  truth.value.Slice(std::min(call.part.offset, truth.value_size), call.part.size);
     };
@@ -203,8 +205,8 @@ class ReadChecker {
     };
     // What is left out shows how far the horizon has come, under the kindest reading.
     std::optional<Timestamp> horizon;
-    for (const Timestamp at : truth_.States(truth_.LowerBound(operation_->sent),
-                                            truth_.UpperBound(operation_->answered))) {
+    for (const Timestamp at : truth_.StatesAndExpiries(truth_.LowerBound(operation_->sent),
+                                                       truth_.UpperBound(operation_->answered))) {
       const std::vector<HistoryEntry> all = oracle_.History(at, call.key);
       const auto [ours, omitted] = std::ranges::mismatch(call.answer, all, same);
       if (ours != call.answer.end()) continue;

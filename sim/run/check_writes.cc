@@ -129,7 +129,7 @@ void CheckRefusal(History& history, const Truth& truth, const Operation& refusal
   last = std::min(
       {last, truth.UpperBound(refusal.answered), write.committed.value_or(Timestamp::Max()) - 1us});
   const auto refuses = [&](Timestamp at) { return !truth.oracle().Judge(at, write.commit).ok(); };
-  history.Expect(std::ranges::any_of(truth.States(first, last), refuses), refusal,
+  history.Expect(std::ranges::any_of(truth.StatesAndExpiries(first, last), refuses), refusal,
                  "a refusal is justified by a state that was the newest");
 }
 

@@ -110,6 +110,8 @@ std::vector<ErrorRule> ErrorRules(const Plan& plan) {
       {Code::kUnavailable, "behind with large values", kWriter, upload,
        plan.Range(TimeToBeginUpload).min},
       {Code::kUnavailable, "took too long", kWriter, write, 500ms, 500ms},
+      {Code::kUnavailable, "could not be copied", kCommitter,
+       write + fetch + List{kDataGarbled, kOutdated}},
       {Code::kUnavailable, "exists", kWriter, {kDataGarbled, kDataFailed}},
       {Code::kUnavailable, "no new checkpoint", kWriter, lag, 2 * kMaxLag - kLongestHeartbeat,
        2 * kMaxLag},

@@ -72,8 +72,8 @@ Call Flood::AnyWrite(Client& client) {
   }
   Op put{OpKind::kPut, requests_.Key(),
          requests_.Noise(random_.Between(1, 2 * Overload::kMeanValueBytes), 1)};
-  Write& write = client.Prepare(random_.Chance(0.9) ? Commit{{std::move(put)}}
-                                                    : Commit{{requests_.AnyOp(put.key)}});
+  Write& write =
+      client.Prepare(random_.Chance(0.9) ? Commit{{std::move(put)}} : requests_.AnyOpOn(put.key));
   if (random_.Chance(0.1)) {
     write.commit.token = write.marker;
     with_tokens_.push_back(&write);

@@ -21,7 +21,8 @@ std::string Text(const KeyRange& range) {
 }
 
 std::string Text(const CommitCall& call) {
-  constexpr std::array kNames = {"PUT", "INSERT", "UPDATE", "DELETE", "DEL", "CHECK", "INCRBY"};
+  constexpr std::array kNames = {"PUT",   "INSERT", "UPDATE", "DELETE", "DEL",
+                                 "CHECK", "INCRBY", "EXPIRE", "REAP"};
   const Commit& commit = call.write->commit;
   std::string text = "COMMIT";
   if (commit.read_at) text += fmt::format(" READAT {}", *commit.read_at);
@@ -29,6 +30,11 @@ std::string Text(const CommitCall& call) {
   for (const Op& op : commit.ops) {
     text += fmt::format(" {} {}", kNames.at(static_cast<size_t>(op.kind)), Quoted(op.key));
     if (!op.value.empty()) text += fmt::format(" [{}]", op.value.size());
+    if (const Expiry* expiry = ExpiryOf(commit, op)) {
+      constexpr std::array kWays = {"NEVER", "KEEP", "AFTER", "AT"};
+      text += fmt::format(" {} {} IF {}", kWays.at(static_cast<size_t>(expiry->kind)),
+                          expiry->time.count(), expiry->conditions);
+    }
     if (op.read_at) text += fmt::format(" WATCHED {}", *op.read_at);
     if (op.if_version) text += fmt::format(" IFVERSION {}", *op.if_version);
   }

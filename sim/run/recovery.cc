@@ -66,7 +66,7 @@ std::vector<std::string> Garbage(Stage& stage, std::vector<std::string> names) {
       needed.insert(DeltaName({id, manifest.ref.nonce}));
     }
   }
-  for (const Space space : {Space::kRows, Space::kTokens}) {
+  for (const Space space : kSpaces) {
     for (const Run& run : manifest.tree.runs(space)) {
       for (const TableInfo& table : run.tables) {
         needed.insert(ObjectName(ObjectKind::kTable, table.id));
@@ -135,7 +135,7 @@ Task<Status> AwaitSpace(Stage& stage) {
   constexpr uint64_t kValueOverheadBytes = 64;
   const Truth truth(stage.history);
   uint64_t live = 0;
-  for (const PageRow& row : truth.oracle().Scan(Timestamp::Max())) {
+  for (const PageRow& row : truth.oracle().Scan(stage.Leader().view()->applied_ts())) {
     if (row.value.size() > kNeverSeparatedBytes) live += row.value.size() + kValueOverheadBytes;
   }
   for (const Instant deadline = Now() + kRecoveryLimit;; co_await Sleep(250ms)) {
@@ -147,6 +147,31 @@ Task<Status> AwaitSpace(Stage& stage) {
                           "space is not given back: blobs hold {} bytes for {} live", blobs, live);
     }
   }
+}
+
+// Once the leader says that it is done with some time, no row that expired by then is left. The
+// oracle has the commit that tries them all delete nothing, so its receipt would show any.
+Task<Status> AwaitReaping(Stage& stage, Client& client) {
+  const Truth truth(stage.history);
+  const Timestamp ts = stage.Leader().view()->applied_ts();
+  std::set<std::string> keys;
+  for (const Write& write : stage.history.writes) {
+    for (size_t i = 0; i < write.commit.expiries.size(); ++i) keys.insert(write.commit.ops[i].key);
+  }
+  Commit commit;
+  for (const std::string& key : keys) {
+    if (!truth.oracle().Get(ts, key).present()) commit.ops.push_back({OpKind::kReap, key});
+  }
+  if (commit.ops.empty()) co_return kOk;
+  const Instant deadline = Now() + kRecoveryLimit;
+  for (; stage.Leader().view()->state->timer_horizon < ts; co_await Sleep(250ms)) {
+    if (Now() > deadline) co_return Error{ErrorCode::kUnavailable, "expired rows stay"};
+  }
+  CO_ASSIGN_OR_RETURN(const Operation* tried, co_await Insist(client, stage.Leader(), [&] {
+                        return CommitCall{&client.Prepare(commit, /*harmless=*/true)};
+                      }));
+  tried->As<CommitCall>()->write->committed = tried->ts();
+  co_return kOk;
 }
 
 // The reserve is no garbage, but it must shrink to the size that it has for so little data.
@@ -176,6 +201,7 @@ Task<Status> Recover(Stage& stage, Client& client) {
   CO_RETURN_IF_ERROR(co_await AwaitCollection(stage));
   co_await OutlastUnknownWrites(stage);
   CO_RETURN_IF_ERROR(co_await ReadMarkers(stage, client));
+  CO_RETURN_IF_ERROR(co_await AwaitReaping(stage, client));
   CO_RETURN_IF_ERROR(co_await AwaitSpace(stage));
   CO_RETURN_IF_ERROR(co_await AwaitSmallReserve(stage));
   const AdminCall outlast_digests{Configure{{{"retention", 1h}}}};

@@ -32,6 +32,7 @@ Requests::Requests(Stage& stage)
 Requests Requests::Split() {
   Requests other = *this;
   other.random_ = random_.Split();
+  other.expiries_.Reseed(expiries_);
   return other;
 }
 
@@ -130,7 +131,7 @@ Commit Requests::AnyCommit() {
   }
   if (random_.Chance(0.1)) commit.read_at = PastTime();
   if (random_.Chance(0.15)) AddDeadline(commit, AnyDeadline());
-  return commit;
+  return expiries_.AddTo(std::move(commit));
 }
 
 Commit Requests::HarmlessCommit() {

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "sim/run/expiries.h"
 #include "sim/run/stage.h"
 
 namespace varve::sim {
@@ -26,12 +27,14 @@ class Requests {
   GetCall AnyGet(When when);
   // Every `stride`th byte is random, and the rest are zero.
   Bytes Noise(size_t size, size_t stride);
-  Op AnyOp(std::string key);
+  // A commit of one op.
+  Commit AnyOpOn(std::string key) { return expiries_.AddTo({{AnyOp(std::move(key))}}); }
   Commit AnyCommit();
   // A commit that writes nothing, whatever the state.
   Commit HarmlessCommit();
 
  private:
+  Op AnyOp(std::string key);
   Bytes Value();
   // The newest that any read has seen.
   Timestamp LastSeenVersion(const std::string& key) const;
@@ -40,6 +43,7 @@ class Requests {
   Random random_;
   std::vector<std::string> keys_;
   std::vector<OpKind> kinds_;
+  Expiries expiries_{stage_};
 };
 
 }  // namespace varve::sim

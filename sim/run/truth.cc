@@ -23,6 +23,7 @@ Truth::Truth(const History& history) {
     if (!operation.ok() || operation.when() != When::Latest()) continue;
     latest_[operation.sent] = least = std::min(least, operation.ts().value_or(least));
   }
+  expiries_ = oracle_.Expiries();
   Timestamp greatest;
   for (auto& [when, ts] : answered_) ts = greatest = std::max(greatest, ts);
 }
@@ -37,6 +38,11 @@ Timestamp Truth::LowerBound(WorldTime when) const {
   return later == commits_.begin() ? Timestamp{} : std::prev(later)->first;
 }
 
+Timestamp Truth::NewestExpirySeen(WorldTime when) const {
+  const auto later = expiries_.upper_bound(NewestAnswer(when));
+  return later == expiries_.begin() ? Timestamp{} : *std::prev(later);
+}
+
 Timestamp Truth::UpperBound(WorldTime when) const {
   const auto later = unsent_.upper_bound(when);
   return later == unsent_.end() ? Timestamp::Max() : later->second - 1us;
@@ -48,6 +54,15 @@ std::vector<Timestamp> Truth::States(Timestamp first, Timestamp last) const {
   for (auto next = commits_.upper_bound(first); next != commits_.end() && next->first <= last;
        ++next) {
     states.push_back(next->first);
+  }
+  return states;
+}
+
+std::vector<Timestamp> Truth::StatesAndExpiries(Timestamp first, Timestamp last) const {
+  std::vector<Timestamp> states = States(first, last);
+  for (auto next = expiries_.upper_bound(first); next != expiries_.end() && *next - 1us <= last;
+       ++next) {
+    states.insert(states.end(), {*next - 1us, std::min(*next, last)});
   }
   return states;
 }

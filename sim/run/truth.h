@@ -20,10 +20,14 @@ class Truth {
   Timestamp NewestAnswer(WorldTime when) const;
   // The newest commit that those answers covered. Whatever begins at `when` must see it.
   Timestamp LowerBound(WorldTime when) const;
+  // The same, of the moments at which keys expired.
+  Timestamp NewestExpirySeen(WorldTime when) const;
   // Whatever ends at `when` cannot have seen a commit above this.
   Timestamp UpperBound(WorldTime when) const;
   // One timestamp for each state from `first` to `last`.
   std::vector<Timestamp> States(Timestamp first, Timestamp last) const;
+  // The same, with those on either side of each expiry.
+  std::vector<Timestamp> StatesAndExpiries(Timestamp first, Timestamp last) const;
   // The last moment at which the cluster's clock is known not to have passed `ts`.
   std::optional<WorldTime> LastMomentAtOrBefore(Timestamp ts) const;
   // When a client was first given a timestamp that covers a commit after `ts`.
@@ -36,6 +40,7 @@ class Truth {
   // When each was first sent.
   std::map<Timestamp, WorldTime> commits_;
   std::set<Timestamp> changes_;  // Those that wrote a row.
+  std::set<Timestamp> expiries_;
   // The greatest timestamp answered up to each moment.
   std::map<WorldTime, Timestamp> answered_;
   // The least timestamp of a commit first sent from each moment on.

@@ -95,7 +95,8 @@ Task<> Actor::ReadThenWrite(Client& client) {
   const Operation* read = co_await Try(client, GetCall{requests_.AnyWhen(), {key}});
   if (read == nullptr) co_return;
   if (random_.Chance(0.5)) co_await Think();
-  Commit commit{{requests_.AnyOp(key)}, read->ts()};
+  Commit commit = requests_.AnyOpOn(key);
+  commit.read_at = read->ts();
   co_await Try(client, CommitCall{&client.Prepare(std::move(commit))});
 }
 
@@ -132,7 +133,7 @@ Task<> Actor::Pipeline(Client& client) {
     if (random_.Chance(0.15)) {
       std::ignore = client.Send(GetCall{random_.OneOf({When::Latest(), When::Recent()}), {key}});
     } else {
-      Commit commit = random_.Chance(0.7) ? Commit{{requests_.AnyOp(key)}} : requests_.AnyCommit();
+      Commit commit = random_.Chance(0.7) ? requests_.AnyOpOn(key) : requests_.AnyCommit();
       std::ignore = client.Send(CommitCall{&client.Prepare(std::move(commit))});
     }
     if (random_.Chance(0.2)) co_await Sleep(random_.Spread(10us, 50ms));

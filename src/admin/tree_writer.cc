@@ -1,7 +1,6 @@
 #include "admin/tree_writer.h"
 
 #include "compaction/jobs.h"
-#include "table/merging_cursor.h"
 
 namespace varve {
 namespace {
@@ -51,8 +50,8 @@ class TreeWriter::Cursor final : public RowCursor {
   size_t next_ = 0;
 };
 
-TreeWriter::TreeWriter(const Storage& storage, Manifest manifest)
-    : checkpoint_(std::make_shared<const Checkpoint>(storage, std::move(manifest))) {
+TreeWriter::TreeWriter(const Storage& storage, Manifest manifest, Space space)
+    : space_(space), checkpoint_(std::make_shared<const Checkpoint>(storage, std::move(manifest))) {
   thread_.Start("writer");
   thread_.Post([this] { thread_.tasks().Spawn(WriteRun()); });
 }
@@ -87,8 +86,8 @@ Task<Result<std::shared_ptr<const Checkpoint>>> TreeWriter::Finished(bool compac
 }
 
 Task<> TreeWriter::WriteRun() {
-  written_ = Apply(co_await FlushRows(JobOn(checkpoint_), std::make_unique<Cursor>(*this),
-                                      NewMergingCursor({}), checkpoint_->manifest().cut));
+  written_ = Apply(co_await FlushRows(JobOn(checkpoint_), space_, std::make_unique<Cursor>(*this),
+                                      checkpoint_->manifest().cut));
   changed_.Notify();
 }
 

@@ -31,7 +31,7 @@ class TreeWriter {
  public:
   // `manifest` has the tree to begin with, and all else as it is to be at the end. Uploads are made
   // under its `closed_job_ticket`.
-  TreeWriter(const Storage& storage, Manifest manifest);
+  TreeWriter(const Storage& storage, Manifest manifest, Space space = Space::kRows);
 
   // Waits for room. Keys must rise from row to row, and each row must be newer than its key's rows
   // in the tree.
@@ -46,6 +46,7 @@ class TreeWriter {
   Task<> WriteRun();
   Status Apply(const Result<TreeEdit>& edit);
 
+  const Space space_;
   // These belong to `thread_`.
   std::shared_ptr<const Checkpoint> checkpoint_;
   std::deque<RowBatch> queue_;

@@ -65,10 +65,11 @@ Task<Result<TreeEdit>> Flush(Job job, Generations sealed, Cut cut) {
   co_return co_await WriteRuns(std::move(job), tuning, std::move(added), std::move(cut));
 }
 
-Task<Result<TreeEdit>> FlushRows(Job job, std::unique_ptr<RowCursor> new_rows,
-                                 std::unique_ptr<RowCursor> new_tokens, Cut cut) {
-  return WriteRuns(std::move(job), std::nullopt,
-                   ForEachSpace(std::move(new_rows), std::move(new_tokens)), std::move(cut));
+Task<Result<TreeEdit>> FlushRows(Job job, Space space, std::unique_ptr<RowCursor> rows, Cut cut) {
+  BySpace<std::unique_ptr<RowCursor>> added;
+  for (std::unique_ptr<RowCursor>& none : added.values) none = NewMergingCursor({});
+  added[space] = std::move(rows);
+  return WriteRuns(std::move(job), std::nullopt, std::move(added), std::move(cut));
 }
 
 }  // namespace varve

@@ -52,9 +52,8 @@ struct Job {
 // Writes sealed generations (oldest first, contiguous from the base's cut up to `cut`) as tables.
 Task<Result<TreeEdit>> Flush(Job job, std::vector<std::shared_ptr<const Generation>> sealed,
                              Cut cut);
-// The same, for rows and tokens that come from elsewhere.
-Task<Result<TreeEdit>> FlushRows(Job job, std::unique_ptr<RowCursor> new_rows,
-                                 std::unique_ptr<RowCursor> new_tokens, Cut cut);
+// The same, for rows of one space that come from elsewhere.
+Task<Result<TreeEdit>> FlushRows(Job job, Space space, std::unique_ptr<RowCursor> rows, Cut cut);
 
 // What Compact has to do: runs to merge, much history below the horizons to drop, blobs to drain.
 Backlog BacklogOf(const Checkpoint& checkpoint, Room room = Room::kAmple);

@@ -5,8 +5,8 @@
 #include "base/async.h"
 #include "base/hooks.h"
 #include "compaction/blob_plan.h"
+#include "compaction/row_filter.h"
 #include "layers/space_rule.h"
-#include "log/token_use.h"
 #include "table/blob_format.h"
 
 namespace varve {
@@ -76,7 +76,7 @@ void RunWriter::Release() {
       Note(row, newer_ts_);
     } else {
       Timestamp& latest = building_.back().notes.latest_deadline;
-      latest = std::max(latest, DeadlineOfToken(row.payload));
+      latest = std::max(latest, DeadlineOf(row, space_));
     }
     newer_ts_ = row.ts;
   }

@@ -91,7 +91,7 @@ bool IsSound(const ClusterState& state) {
   };
   const auto sound = [](const Pin& pin) { return IsSound(pin.ts) && IsSound(pin.steady_expiry); };
   return std::ranges::all_of(kSettingSpecs, in_range) && state.settings.deputies <= kMostDeputies &&
-         IsSound(state.horizon) && IsSound(state.token_horizon) &&
+         IsSound(state.horizon) && IsSound(state.token_horizon) && IsSound(state.timer_horizon) &&
          IsSound(state.closed_blob_ticket) && IsSound(state.timeline) &&
          IsSound(state.calendar.lines) && IsSound(state.calendar.unchecked) &&
          IsSound(state.standstills) &&

@@ -114,6 +114,8 @@ struct ClusterState {
   // The least lead of the store's clock just after the last step of the cluster's, and any undated
   // one before it. It tells a step that made up for an outage from one that ran ahead (W8).
   std::optional<Duration> lead_at_step;
+  // Every row that expired at or before this has been deleted or overwritten in the log.
+  Timestamp timer_horizon;
 };
 
 // Whether a value from the store or from a peer is one that a node could have written. Sums and

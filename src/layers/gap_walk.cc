@@ -47,7 +47,10 @@ void GapWalk::Pass(const RowView& row) {
     first_key_ = row.key;
     last_delete_ts_ = {};
   }
-  if (row.ts <= at_) last_delete_ts_ = std::max(last_delete_ts_, row.ts);
+  if (row.ts > at_) return;
+  const Timestamp expires_ts = row.expires_ts();
+  if (expires_ts != Timestamp{} && PLANTED_BUG("gap_begins_before_expiry")) return;
+  last_delete_ts_ = std::max({last_delete_ts_, row.ts, expires_ts <= at_ ? expires_ts : row.ts});
 }
 
 void GapWalk::EndStretchBefore(std::string_view key) {

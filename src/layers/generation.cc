@@ -137,7 +137,7 @@ void Generation::AddGroup(Keys& keys, std::span<const RowView> rows) {
     const RowNode* added = RowNode::Create(row_arena_, row, older);
     if (node != nullptr) {
       node->set_newest(added);
-      if (older->kind() == RowKind::kDelete && row.kind != RowKind::kDelete) {
+      if (row.kind != RowKind::kDelete && !PresentAt(older->Row(row.key), row.ts)) {
         keys.sorted.NoteArrival(row.key, row.ts);
       }
     } else {

@@ -78,7 +78,7 @@ class Generation {
   // Keys lie apart from rows, so that a search touches few pages.
   Arena key_arena_;
   Arena row_arena_;
-  BySpace<Keys> spaces_ = {{Keys(key_arena_), Keys(key_arena_)}};
+  BySpace<Keys> spaces_ = {{Keys(key_arena_), Keys(key_arena_), Keys(key_arena_)}};
   Timestamp after_ts_;
   Sizes sizes_;
 };

@@ -45,7 +45,7 @@ class KeyIndex {
   Arena& arena_;
   std::array<std::atomic<const Shard*>, kShards> shards_ = {};
   // Only the writer uses these, so they keep off the readers' cache lines.
-  alignas(64) std::array<size_t, kShards> key_counts_ = {};
+  alignas(64) std::array<uint32_t, kShards> key_counts_ = {};
 };
 
 }  // namespace varve

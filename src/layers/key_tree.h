@@ -18,7 +18,8 @@ namespace varve {
 // Leaves are not sorted, so an insert reads no other key. Whoever reads a leaf sorts a copy.
 //
 // Each node knows between which times the keys under it *arrived*: got their first row, or a value
-// after a delete. Any other row leaves the tree alone, since it cannot make an absent key present.
+// after a delete or an expiry. Any other row leaves the tree alone, since it cannot make an absent
+// key present.
 class KeyTree {
  public:
   static constexpr size_t kLeafKeys = 31;

@@ -51,6 +51,7 @@ struct Entry {
   Timestamp version;  // Zero if the key is absent.
   Bytes value;        // The part that was asked for.
   uint64_t value_size = 0;
+  Timestamp expires_ts;  // Zero for never.
 
   bool present() const { return version != Timestamp{}; }
 };
@@ -74,11 +75,12 @@ struct KeyRange {
 // What a protocol puts around a row's key and value. Each function writes at `out`, and gives the
 // end of what it wrote.
 struct RowFormat {
-  static constexpr size_t kMostBytes = 64;  // For one row, in all.
+  static constexpr size_t kMostBytes = 80;  // For one row, in all.
 
   char* (*before_key)(char* out, size_t key_size);
   char* (*before_value)(char* out, size_t value_size);
   char* (*after_value)(char* out, Timestamp version);
+  char* (*after_version)(char* out, Timestamp expires_ts) = nullptr;
 };
 
 struct RangeQuery {
@@ -108,7 +110,7 @@ struct Page {
 
 struct HistoryEntry {
   Timestamp version;
-  std::optional<Bytes> value;  // Unset for a delete.
+  std::optional<Bytes> value;  // Unset for a delete, and for the moment of an expiry.
 };
 
 }  // namespace varve

@@ -67,7 +67,9 @@ size_t RowCollector::Begin(const RowView& row, size_t value_size, size_t copied_
 }
 
 void RowCollector::End(const RowView& row) {
-  if (format_ != nullptr) next_ = format_->after_value(next_, row.ts);
+  if (format_ == nullptr) return;
+  next_ = format_->after_value(next_, row.ts);
+  if (format_->after_version != nullptr) next_ = format_->after_version(next_, row.expires_ts());
 }
 
 std::string_view RowCollector::Copy(std::string_view bytes) {

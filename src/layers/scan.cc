@@ -274,6 +274,12 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
     const RowView& row = cursor->row();
     const bool is_last = row.ts <= view_->horizon();
     if (is_last && !PresentAt(row, view_->horizon())) break;
+    // An expiry is shown at its own time, whether or not the leader has since cleared the row away.
+    if (row.cleared_expiry() != Timestamp{}) continue;
+    if (IsExpiredAt(row.expires_ts(), history.empty() ? ts_ : history.back().version - 1us)) {
+      history.emplace_back(row.expires_ts());
+      if (history.size() == limit) break;
+    }
 
     HistoryEntry& entry = history.emplace_back(row.ts);
     if (IsPointer(row.kind)) {

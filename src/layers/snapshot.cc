@@ -63,7 +63,9 @@ Entry Snapshot::TakeEntry(Search& search, const ValueRange& part) const {
   const size_t start = row->view().body_offset();
   const uint64_t size = row->payload.size() - start;
   const ValueRange taken = part.Of(size);
-  Entry entry{row->ts, std::move(row->payload).Slice(start + taken.offset, taken.size), size};
+  const Timestamp expires_ts = row->view().expires_ts();
+  Entry entry{row->ts, std::move(row->payload).Slice(start + taken.offset, taken.size), size,
+              expires_ts};
   transfer_bytes_ += taken.size;
   if (taken.size < size) Trim(entry);
   return entry;
@@ -80,7 +82,9 @@ Task<Result<Entry>> Snapshot::Get(Search search, ValueRange part) const {
   const Version& large = row.value();  // NOLINT(bugprone-unchecked-optional-access)
   if (!PresentAt(large.view(), ts_)) co_return Entry();
   CO_ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(large.view().body()));
-  Entry entry{.version = large.ts, .value_size = pointer.value_size};
+  Entry entry{.version = large.ts,
+              .value_size = pointer.value_size,
+              .expires_ts = large.view().expires_ts()};
   if (const ValueRange taken = part.Of(pointer.value_size); taken.size > 0) {
     CO_RETURN_IF_ERROR(MayFetch(pointer));
     // A whole value that is checked in one turn is held twice only for that turn, and its reply

@@ -11,10 +11,11 @@ namespace varve {
 enum class Space : uint8_t {
   kRows,    // The users' keys.
   kTokens,  // One inline row for each write that carried a token, until the token horizon.
-  kLast = kTokens,
+  kTimers,  // One empty row for each row that will expire. See timer.h. From format 4.
+  kLast = kTimers,
 };
 
-inline constexpr std::array kSpaces = {Space::kRows, Space::kTokens};
+inline constexpr std::array kSpaces = {Space::kRows, Space::kTokens, Space::kTimers};
 static_assert(kSpaces.size() == static_cast<size_t>(Space::kLast) + 1);
 
 // One value for each space.

@@ -13,6 +13,8 @@ struct SpaceRule {
     kVersions,
     // Each row until the horizon has passed both it and the deadline in its payload (W6).
     kUntilDeadline,
+    // Each key's newest row, until the horizon has passed the time in the key.
+    kUntilDue,
   };
 
   Retention retention;
@@ -21,7 +23,8 @@ struct SpaceRule {
 
 inline constexpr BySpace<SpaceRule> kSpaceRules =
     ForEachSpace(SpaceRule{SpaceRule::Retention::kVersions, &ClusterState::horizon},
-                 SpaceRule{SpaceRule::Retention::kUntilDeadline, &ClusterState::token_horizon});
+                 SpaceRule{SpaceRule::Retention::kUntilDeadline, &ClusterState::token_horizon},
+                 SpaceRule{SpaceRule::Retention::kUntilDue, &ClusterState::timer_horizon});
 
 inline Timestamp HorizonOf(Space space, const ClusterState& state) {
   return state.*kSpaceRules[space].horizon;

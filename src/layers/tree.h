@@ -32,9 +32,10 @@ struct Tree {
   std::vector<Run> token_runs;
   BlobList blobs;
   OptionalFields optional_fields;
+  std::vector<Run> timer_runs;
 
   // The stored layout needs a field for each space, since a later one must follow the others.
-  static constexpr auto kRuns = ForEachSpace(&Tree::row_runs, &Tree::token_runs);
+  static constexpr auto kRuns = ForEachSpace(&Tree::row_runs, &Tree::token_runs, &Tree::timer_runs);
 
   const std::vector<Run>& runs(Space space) const { return this->*kRuns[space]; }
   std::vector<Run>& runs(Space space) { return this->*kRuns[space]; }

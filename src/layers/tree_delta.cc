@@ -8,7 +8,8 @@
 namespace varve {
 namespace {
 
-constexpr auto kRunParts = ForEachSpace(&TreeDelta::row_runs, &TreeDelta::token_runs);
+constexpr auto kRunParts =
+    ForEachSpace(&TreeDelta::row_runs, &TreeDelta::token_runs, &TreeDelta::timer_runs);
 
 using Runs = std::vector<TreeDelta::RunParts>;
 

@@ -1,5 +1,5 @@
 // What a tree has that the one before it lacks, as it is stored. It names the earlier tree's tables
-// and blobs by their places: tables count through the row runs and then the token runs.
+// and blobs by their places: tables count through the runs of each space in turn.
 #pragma once
 
 #include <variant>
@@ -53,6 +53,7 @@ struct TreeDelta {
   uint64_t blob_count = 0;
   uint64_t live_bytes = 0;
   OptionalFields optional_fields;
+  std::vector<RunParts> timer_runs;
 };
 
 TreeDelta DeltaBetween(const Tree& before, const Tree& after);

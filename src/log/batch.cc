@@ -21,7 +21,7 @@ bool CanFollow(const Batch& batch, Timestamp closed_before) {
     if (verdict.receipt.ts <= std::exchange(last, verdict.receipt.ts)) return false;
     if (FirstRepeat(verdict.mutations | std::views::transform(place))) return false;
     for (const Mutation& mutation : verdict.mutations) {
-      if (mutation.key.empty() || mutation.key.size() > kMaxKeyBytes) return false;
+      if (mutation.key.empty() || mutation.key.size() > kMaxStoredKeyBytes) return false;
     }
   }
   if (const auto& own = batch.stamping;

@@ -7,6 +7,7 @@
 #include "base/hooks.h"
 #include "base/limits.h"
 #include "base/repeats.h"
+#include "layers/check_format.h"
 #include "table/row.h"
 
 namespace varve {
@@ -28,6 +29,12 @@ Status Check(const Commit& commit) {
                        op.key.size());
     }
     value_bytes += op.value.size();
+    if (op.kind == OpKind::kExpire && ExpiryOf(commit, op) == nullptr) {
+      return Error{ErrorCode::kInvalid, "an op that changes an expiry must say to what"};
+    }
+  }
+  if (commit.expiries.size() > commit.ops.size()) {
+    return Error{ErrorCode::kInvalid, "a commit has more expiries than ops"};
   }
   if (!commit.row_headers.empty() && commit.row_headers.size() != commit.ops.size()) {
     return Error{ErrorCode::kInvalid, "a commit has a row header for every op, or for none"};
@@ -36,6 +43,9 @@ Status Check(const Commit& commit) {
     if (header.size() > kMaxRowHeaderBytes) {
       return MakeError(ErrorCode::kInvalid, "a row's header is at most {} bytes, not {}",
                        kMaxRowHeaderBytes, header.size());
+    }
+    if (header.starts_with(kExpiryTag)) {
+      return Error{ErrorCode::kInvalid, "only the leader puts an expiry in a row's header"};
     }
     value_bytes += header.size();
   }
@@ -83,6 +93,25 @@ void AddDeadline(Commit& commit, Deadline deadline) {
   }
 }
 
+void AddOp(Commit& commit, Op op, std::optional<Expiry> expiry) {
+  if (expiry) {
+    commit.expiries.resize(commit.ops.size());
+    commit.expiries.push_back(expiry);
+  }
+  commit.ops.push_back(std::move(op));
+}
+
+Status CheckFormatAllows(const Commit& commit, FormatNumber format) {
+  if (!HasExtras(commit)) return kOk;
+  if (!commit.row_headers.empty()) RETURN_IF_ERROR(RequireFormat4(format, "a row header"));
+  // To keep or end an expiry is harmless where there can be none.
+  const bool sets_one = std::ranges::any_of(commit.ops, [&commit](const Op& op) {
+    const Expiry* expiry = ExpiryOf(commit, op);
+    return expiry != nullptr && (expiry->names_a_time() || op.kind == OpKind::kExpire);
+  });
+  return sets_one ? RequireFormat4(format, "expiry") : kOk;
+}
+
 Status CheckDeadline(const Command& command, Timestamp ts) {
   const Deadline deadline = DeadlineOf(command);
   if (!deadline.ts || ts <= *deadline.ts || PLANTED_BUG("deadline_ignored")) return kOk;
@@ -114,7 +143,8 @@ Result<Settings> Changed(Settings settings, const Configure& configure) {
 
 bool WritesValues(const Commit& commit) {
   return std::ranges::any_of(commit.ops, [](const Op& op) {
-    return op.kind != OpKind::kDelete && op.kind != OpKind::kDel && op.kind != OpKind::kCheck;
+    return op.kind != OpKind::kDelete && op.kind != OpKind::kDel && op.kind != OpKind::kCheck &&
+           op.kind != OpKind::kReap;
   });
 }
 
@@ -122,6 +152,12 @@ Error StoreIsFull() {
   return {ErrorCode::kFull,
           "the store is full; nothing was applied. UNPIN, delete keys, lower the retention or give "
           "the store more room"};
+}
+
+Error CouldNotCopy() {
+  return {ErrorCode::kUnavailable,
+          "the large value whose expiry was to change could not be copied; nothing was applied. "
+          "Send it again"};
 }
 
 std::optional<int64_t> ParseInteger(std::string_view text) {

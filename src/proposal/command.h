@@ -12,6 +12,7 @@
 #include "base/types.h"
 #include "layers/cluster_state.h"
 #include "proposal/deadline.h"
+#include "proposal/expiry.h"
 
 namespace varve {
 
@@ -24,7 +25,10 @@ enum class OpKind : uint8_t {
   kCheck,      // Writes nothing. Names the key for `if_version` and the commit's `read_at`.
   kIncrement,  // Adds `delta` to a decimal value, or to zero. kInvalid, in Redis's words,
                // otherwise.
-  kLast = kIncrement,
+  // From format 4.
+  kExpire,  // Writes the key's value again with another expiry, if it is present and that applies.
+  kReap,    // Deletes the key's row if that has expired. Only the leader sends it.
+  kLast = kReap,
 };
 
 // As an op's `if_version`, it asks only that the key be present.
@@ -60,9 +64,27 @@ struct Commit {
   NotAfter copy_not_after;
   // Of both. A leader of 0.4.0 skips this, here and in the other commands, and so is stricter.
   DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
-  // Empty, or for each op the header of the row that it writes. It needs format 4.
+  // Empty, or for each op the header of the row that it writes, less its expiry. It needs format 4.
   std::vector<std::string> row_headers;
+  // For the first ops, in order. Without one, an increment keeps its key's expiry, and any other
+  // write ends it.
+  std::vector<std::optional<Expiry>> expiries;
 };
+
+// `op` must be one of the commit's own. Null if it has none.
+inline const Expiry* ExpiryOf(const Commit& commit, const Op& op) {
+  if (commit.expiries.empty()) return nullptr;
+  const auto index = static_cast<size_t>(&op - commit.ops.data());
+  if (index >= commit.expiries.size()) return nullptr;
+  const std::optional<Expiry>& expiry = commit.expiries[index];
+  return expiry ? &*expiry : nullptr;
+}
+inline bool HasExtras(const Commit& commit) {
+  return !commit.row_headers.empty() || !commit.expiries.empty();
+}
+void AddOp(Commit& commit, Op op, std::optional<Expiry> expiry);
+// Fails as RequireFormat4 does if the commit asks for what release 0.4.0 would ignore or misread.
+Status CheckFormatAllows(const Commit& commit, FormatNumber format);
 
 struct AddPin {
   // As `ts`, this stands for the command's own timestamp, which no delay can make too old.
@@ -149,6 +171,8 @@ Result<Settings> Changed(Settings settings, const Configure& configure);
 // Whether the commit may write a value. A full store refuses such a commit with the error below.
 bool WritesValues(const Commit& commit);
 Error StoreIsFull();
+// Refuses a kExpire op that lacks the large value which it was to write again.
+Error CouldNotCopy();
 
 // A decimal integer as Redis reads one: no spaces, plus sign or leading zeros.
 std::optional<int64_t> ParseInteger(std::string_view text);

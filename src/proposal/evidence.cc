@@ -17,8 +17,8 @@ namespace {
 // Other connections get a turn after this many.
 constexpr size_t kLookupsPerTurn = 256;
 
-KeyState StateOf(const std::optional<Version>& row, Timestamp ts) {
-  return row ? varve::StateOf(row->view(), ts) : KeyState{};
+KeyState StateOf(const std::optional<Version>& row, OpKind kind) {
+  return row ? varve::StateOf(row->view(), kind) : KeyState{};
 }
 
 Task<Done> Finish(Search& search) {
@@ -47,13 +47,15 @@ Task<Status> LookUpMany(const Snapshot& snapshot, const Commit& commit, Evidence
   std::vector<Search> searches;
   searches.reserve(std::min(commit.ops.size(), kLookupsInFlight));
   for (auto op = commit.ops.begin(); op != commit.ops.end(); searches.clear()) {
+    auto searched = op;
     for (; op != commit.ops.end() && searches.size() < kLookupsInFlight; ++op) {
       if (HasCondition(commit, *op)) searches.push_back(snapshot.NewSearch(op->key));
     }
     co_await FinishAll(searches);
     for (Search& search : searches) {
       CO_RETURN_IF_ERROR(search.outcome());
-      evidence.keys.push_back(StateOf(*search.outcome(), snapshot.ts()));
+      while (!HasCondition(commit, *searched)) ++searched;
+      evidence.keys.push_back(StateOf(*search.outcome(), (searched++)->kind));
     }
     if (op != commit.ops.end() && evidence.keys.size() % kLookupsPerTurn == 0) co_await Yield();
   }
@@ -63,7 +65,9 @@ Task<Status> LookUpMany(const Snapshot& snapshot, const Commit& commit, Evidence
 }  // namespace
 
 bool HasCondition(const Commit& commit, const Op& op) {
-  return op.kind != OpKind::kPut || op.if_version || op.read_at || commit.read_at;
+  // A write that sets an expiry must know the last one, to take its timer away.
+  return op.kind != OpKind::kPut || op.if_version || op.read_at || commit.read_at ||
+         ExpiryOf(commit, op) != nullptr;
 }
 
 bool NeedsEvidence(const Commit& commit) {
@@ -77,10 +81,46 @@ size_t LookupBytes(const Commit& commit) {
   return std::clamp<size_t>(lookups, 1, kLookupsInFlight) * ReadBudget::kLookupBytes;
 }
 
-KeyState StateOf(const RowView& row, Timestamp ts) {
-  const bool present = PresentAt(row, ts);
-  return {row.ts, present,
-          present && !IsPointer(row.kind) ? ParseInteger(row.body()) : std::nullopt};
+std::optional<int64_t> KeyState::number() const {
+  if (!present) return std::nullopt;
+  if (const auto* details = std::get_if<Details>(&content)) return details->number;
+  if (const auto* plain = std::get_if<int64_t>(&content)) return *plain;
+  return std::nullopt;
+}
+
+Timestamp KeyState::expires_ts() const {
+  const auto* details = std::get_if<Details>(&content);
+  return details != nullptr ? details->expires_ts : Timestamp{};
+}
+
+RowView KeyState::row() const {
+  const auto* details = std::get_if<Details>(&content);
+  if (details == nullptr) return {};
+  return {{}, changed_ts, details->kind, details->payload.view()};
+}
+
+void KeyState::AgeTo(Timestamp ts) {
+  if (!IsExpiredAt(expires_ts(), ts)) return;
+  present = false;
+  changed_ts = expires_ts();
+}
+
+KeyState StateOf(const RowView& row, OpKind kind) {
+  if (!PresentAt(row, row.ts)) {
+    // To clear an expired row away changes nothing that a client can have read.
+    const Timestamp expired = row.cleared_expiry();
+    return {expired != Timestamp{} ? expired : row.ts};
+  }
+  KeyState state{row.ts, /*present=*/true};
+  const auto number = IsPointer(row.kind) ? std::nullopt : ParseInteger(row.body());
+  if (kind == OpKind::kExpire) {
+    state.content = KeyState::Details{number, row.expires_ts(), row.kind, Bytes::Copy(row.payload)};
+  } else if (row.expires_ts() != Timestamp{}) {
+    state.content = KeyState::Details{number, row.expires_ts()};
+  } else if (number) {
+    state.content = *number;
+  }
+  return state;
 }
 
 Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit) {
@@ -95,7 +135,7 @@ Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit) {
     CO_RETURN_IF_ERROR(co_await LookUpMany(snapshot, commit, evidence));
   } else if (const Op& op = commit.ops.front(); HasCondition(commit, op)) {
     CO_ASSIGN_OR_RETURN(const auto row, co_await snapshot.Find(Space::kRows, op.key));
-    evidence.keys.push_back(StateOf(row, snapshot.ts()));
+    evidence.keys.push_back(StateOf(row, op.kind));
   }
 
   if (!commit.token.empty()) {
@@ -116,6 +156,7 @@ uint64_t Fingerprint(const Commit& commit) {
   }
   // Stored tokens hold this hash, so a field that was added later counts only if it is present.
   if (!commit.row_headers.empty()) hash = Checksum(Encode(commit.row_headers).view(), hash);
+  if (!commit.expiries.empty()) hash = Checksum(Encode(commit.expiries).view(), ~hash);
   return hash;
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <variant>
 
 #include <absl/container/inlined_vector.h>
 
@@ -19,11 +20,30 @@ inline constexpr size_t kLookupsInFlight = 64;
 
 // A key's newest row.
 struct KeyState {
-  Timestamp changed_ts;  // Of a write or a delete. Zero if there is no row.
-  bool present = false;
-  std::optional<int64_t> number;  // The value, if it is a decimal integer.
+  // For a row that expires, or whose expiry an op changes. So it is sent only in format 4.
+  struct Details {
+    std::optional<int64_t> number;
+    Timestamp expires_ts;
+    // Only for a kExpire op, which writes them again.
+    RowKind kind = RowKind::kDelete;
+    Bytes payload;
+    OptionalFields optional_fields;
+  };
 
   Timestamp version() const { return present ? changed_ts : Timestamp{}; }
+  // The value, if it is a decimal integer.
+  std::optional<int64_t> number() const;
+  // Zero for never. It stays set once the row has expired, until that has been cleared away.
+  Timestamp expires_ts() const;
+  // The row that a kExpire op is to write again, without its key.
+  RowView row() const;
+  // Makes it true at a later timestamp, given that nothing was written meanwhile.
+  void AgeTo(Timestamp ts);
+
+  Timestamp changed_ts;  // Of a write, a delete or an expiry. Zero if there is no row.
+  bool present = false;
+  // The first two are encoded as release 0.4.0's optional number.
+  std::variant<std::monostate, int64_t, Details> content;
 };
 
 struct Evidence {
@@ -39,8 +59,8 @@ bool NeedsEvidence(const Commit& commit);
 // The most memory that Gather holds while it waits for the store.
 size_t LookupBytes(const Commit& commit);
 
-// `row` is the key's newest at or before `ts`.
-KeyState StateOf(const RowView& row, Timestamp ts);
+// What an op of that kind needs to know of its key's newest row, as of the row's own timestamp.
+KeyState StateOf(const RowView& row, OpKind kind);
 
 // `commit` must outlive the task.
 Task<Result<Evidence>> Gather(ViewPtr view, const Commit& commit);

@@ -31,6 +31,11 @@ struct Proposal {
     if (const auto* commit = std::get_if<Commit>(&command)) {
       for (const Op& op : commit->ops) bytes += sizeof(Op) + op.key.size() + op.value.size();
       for (const std::string& header : commit->row_headers) bytes += header.size();
+      // Its evidence may hold a small value. The size must not change while it is in a queue.
+      constexpr size_t kUsualValueBytes = 512;
+      for (size_t i = 0; i < std::min(commit->expiries.size(), commit->ops.size()); ++i) {
+        bytes += sizeof(Expiry) + (commit->ops[i].kind == OpKind::kExpire ? kUsualValueBytes : 0);
+      }
     }
     return bytes;
   }

@@ -6,7 +6,7 @@
 #include "base/envelope.h"
 #include "base/hooks.h"
 #include "base/limits.h"
-#include "layers/check_format.h"
+#include "sequencer/effects.h"
 
 namespace varve {
 namespace {
@@ -46,41 +46,6 @@ Status CheckCondition(const Commit& commit, const Op& op, const KeyState& key) {
 Timestamp LatestDeadline(const Commit& commit) {
   if (!commit.not_after) return {};
   return std::min(*commit.not_after, Timestamp::Max() - kDeadlineSpread) + kDeadlineSpread;
-}
-
-Status CheckExtras(const Commit& commit, const ClusterState& state) {
-  return commit.row_headers.empty() ? kOk : RequireFormat4(state.format, "a row header");
-}
-
-// `op` must be one of the commit's own.
-std::string_view HeaderFor(const Op& op, const Commit& commit) {
-  if (commit.row_headers.empty()) return {};
-  return commit.row_headers[&op - commit.ops.data()];
-}
-
-// Adds what an op whose condition holds does to the verdict.
-Status AddEffect(Op& op, std::string_view header, const KeyState& key, Verdict& verdict) {
-  switch (op.kind) {
-    case OpKind::kCheck:
-      break;
-    case OpKind::kDelete:
-    case OpKind::kDel:
-      if (!key.present) break;
-      verdict.mutations.push_back({.key = op.key, .kind = RowKind::kDelete});
-      break;
-    case OpKind::kIncrement: {
-      ASSIGN_OR_RETURN(verdict.receipt.number, Incremented(key.present, key.number, op.delta));
-      op.value = Bytes(std::to_string(verdict.receipt.number));
-      [[fallthrough]];
-    }
-    case OpKind::kPut:
-    case OpKind::kInsert:
-    case OpKind::kUpdate:
-      if (!header.empty()) op.value = Bytes(PayloadOf(header, std::string(op.value.view())));
-      verdict.mutations.push_back(
-          {.key = op.key, .kind = KindOf(header, op.separated), .payload = op.value.view()});
-  }
-  return kOk;
 }
 
 }  // namespace
@@ -139,10 +104,10 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
                  "the upload of a large value took too long; nothing was applied. Send it again"};
   }
   RETURN_IF_ERROR(CheckReadAt(commit.read_at, ts, state));
-  RETURN_IF_ERROR(CheckExtras(commit, state));
+  RETURN_IF_ERROR(CheckFormatAllows(commit, state.format));
 
   verdict.mutations.reserve(commit.ops.size());
-  uint64_t deleted = 0;
+  Effects effects(commit, state, verdict, kept.timer_keys);
   const KeyState* seen = proposal.evidence.keys.data();
   for (Op& op : commit.ops) {
     KeyState key;
@@ -150,23 +115,18 @@ Status Judge::Resolve(Kept& kept, const View& view, const ClusterState& state,
       RETURN_IF_ERROR(CheckReadAt(op.read_at, ts, state));
       key = *seen++;
       if (const auto row = WrittenSince(Space::kRows, op.key, proposal.evidence.as_of, view)) {
-        key = StateOf(*row, ts);
+        key = StateOf(*row, op.kind);
       }
+      key.AgeTo(PLANTED_BUG("expired_evidence_trusted") ? proposal.evidence.as_of : ts);
       RETURN_IF_ERROR(CheckCondition(commit, op, key));
     }
     if (commit.yields && op.kind != OpKind::kCheck &&
         deleted_ts_[Checksum(op.key) % deleted_ts_.size()] > commit.read_at) {
       return Conflict(op, key, "may have been deleted");
     }
-    const size_t earlier = verdict.mutations.size();
-    RETURN_IF_ERROR(AddEffect(op, HeaderFor(op, commit), key, verdict));
-    if (verdict.mutations.size() > earlier && verdict.mutations.back().kind == RowKind::kDelete) {
-      deleted += op.delta == 0 ? 1 : op.delta;
-    }
+    RETURN_IF_ERROR(effects.Add(op, key));
   }
-  if (std::ranges::count(commit.ops, OpKind::kIncrement, &Op::kind) == 0) {
-    verdict.receipt.number = static_cast<int64_t>(deleted);
-  }
+  verdict.receipt.number = effects.number();
   if (!commit.token.empty()) {
     kept.token_use =
         Encode(TokenUse{proposal.fingerprint, verdict.receipt, LatestDeadline(commit)});

@@ -36,6 +36,7 @@ class Judge {
   struct Kept {
     Proposal proposal;
     Bytes token_use;
+    std::vector<Bytes> timer_keys;
   };
 
   std::optional<RowView> WrittenSince(Space space, std::string_view key, Timestamp since,

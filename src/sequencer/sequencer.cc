@@ -67,7 +67,11 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
                },
            .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
            .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
-           .on_deposed = [this](const Error& why) { OnDeposed(why); }}) {
+           .on_deposed = [this](const Error& why) { OnDeposed(why); }}),
+      reaper_(views, background,
+              {.read_clock = [this] { return clock_.Read(); },
+               .propose = [this](Proposal proposal) { Propose(std::move(proposal)); },
+               .write_soon = [this] { WriteSoon(); }}) {
   const ViewPtr view = views.Load();
   Timeline::Span& inherited = state_.timeline.spans.back();
   inherited.until = std::max(inherited.until, view->dated_ts);
@@ -339,6 +343,7 @@ void Sequencer::MarkCut(const View& view, Instant now) {
                                    .newest_bytes = newest.sizes().flushed > 0 ? newest.bytes() : 0};
   if (!cuts_.MovesHorizons(sealing)) return;
   AdvanceHorizons(batch.closed, state_);
+  state_.timer_horizon = std::max(state_.timer_horizon, reaper_.horizon());
   const Timestamp overdue = state_.timeline.Outlived(tuning_.ticket_patience, batch.closed);
   const Timestamp oldest_open = std::max(census_.holds().oldest_blob_ticket, overdue);
   state_.closed_blob_ticket = std::max(state_.closed_blob_ticket, oldest_open - 1us);
@@ -361,6 +366,7 @@ void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   HearStore();
   handlers_.on_confirmed(confirmation, batch.closed, closed_at);
   if (part.last) {
+    reaper_.OnApplied(batch.verdicts);
     for (const Verdict& verdict : batch.verdicts) judge_.Forget(verdict);
     if (batch.cut) cuts_.OnCutApplied();
   }

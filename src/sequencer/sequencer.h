@@ -15,6 +15,7 @@
 #include "sequencer/census.h"
 #include "sequencer/cut_policy.h"
 #include "sequencer/judge.h"
+#include "sequencer/reaper.h"
 #include "sequencer/reserve.h"
 #include "sequencer/retention.h"
 #include "sequencer/throttle.h"
@@ -139,6 +140,7 @@ class Sequencer {
   Signal wake_;
   Admission admission_;
   LogWriter writer_;
+  Reaper reaper_;
 };
 
 }  // namespace varve

@@ -11,8 +11,8 @@ Task<Status> Charge(ReadBudget::Reservation& room, size_t bytes) { co_return roo
 
 }  // namespace
 
-Task<Result<Evidence>> LookupLine::LookUp(const Commit& commit) {
-  const size_t bytes = LookupBytes(commit);
+template <typename Work>
+std::invoke_result_t<Work> LookupLine::Run(size_t bytes, Work work) {
   Room room;
   if (!waiting_.empty() || !TryToStart(room, bytes)) {
     CO_RETURN_IF_ERROR(co_await AwaitTurn(room, bytes));
@@ -22,7 +22,15 @@ Task<Result<Evidence>> LookupLine::LookUp(const Commit& commit) {
     --running_;
     WakeFirst();
   };
-  co_return co_await Gather(gateway_.TakeView(), commit);
+  co_return co_await work();
+}
+
+Task<Result<Evidence>> LookupLine::LookUp(const Commit& commit) {
+  return Run(LookupBytes(commit), [this, &commit] { return Gather(gateway_.TakeView(), commit); });
+}
+
+Task<Status> LookupLine::RunInRoom(size_t bytes, std::function<Task<Status>()> work) {
+  return Run(bytes, std::move(work));
 }
 
 bool LookupLine::TryToStart(Room& room, size_t bytes) {

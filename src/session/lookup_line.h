@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <optional>
 
@@ -19,11 +20,15 @@ class LookupLine {
 
   // `commit` must outlive the task.
   Task<Result<Evidence>> LookUp(const Commit& commit);
+  // For other work of preparing a commit. `work` begins once there is room for `bytes`.
+  Task<Status> RunInRoom(size_t bytes, std::function<Task<Status>()> work);
   bool backed_up() const { return !waiting_.empty(); }
 
  private:
   using Room = std::optional<ReadBudget::Reservation>;
 
+  template <typename Work>
+  std::invoke_result_t<Work> Run(size_t bytes, Work work);
   bool TryToStart(Room& room, size_t bytes);
   Task<Status> AwaitTurn(Room& room, size_t bytes);
   void WakeFirst() const;

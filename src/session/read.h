@@ -43,6 +43,8 @@ class Read : public boost::intrusive::list_base_hook<> {
   When when;
   std::variant<OfKeys, RangeQuery, OfHistory, OfView> query;
   std::vector<std::string_view> keys;
+  // The cluster's clock as it arrived, if its reply tells how long a key has left.
+  Timestamp clock;
 
   // What it found. One that has failed before it joins a pipeline only keeps its place there.
   Status status = kOk;

@@ -63,6 +63,8 @@ class Session {
   ReadPipeline& reads() { return reads_; }
   const ReadPipeline& reads() const { return reads_; }
 
+  // The cluster's clock, as well as this node knows it. No answer's correctness may rest on it.
+  Timestamp EstimateClock() { return gateway_.TakeView()->EstimateTime(Now()).ts; }
   // The timestamp that a read at `when` would use.
   Task<Result<Timestamp>> Resolve(When when);
   Task<Result<Entries>> Get(When when, std::vector<std::string> keys, ValueRange part = {});

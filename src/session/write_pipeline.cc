@@ -8,6 +8,7 @@
 #include "base/hooks.h"
 #include "base/limits.h"
 #include "cluster/context/context.h"
+#include "session/value_copies.h"
 
 namespace varve {
 namespace {
@@ -73,6 +74,11 @@ Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_u
   if (const Status valid = Validate(command); !valid.ok()) {
     return Future<Result<Receipt>>::Ready(valid.error());
   }
+  // A leader of release 0.4.0 would skip what it does not know, and commit the rest.
+  if (const auto* commit = std::get_if<Commit>(&command); commit != nullptr && HasExtras(*commit)) {
+    const Status allowed = CheckFormatAllows(*commit, gateway_.TakeView()->state->format);
+    if (!allowed.ok()) return Future<Result<Receipt>>::Ready(allowed.error());
+  }
   return Start(tasks_, Write(std::move(command), awaited_until, prepared_at));
 }
 
@@ -112,8 +118,9 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
   const Instant turn_deadline =
       unanswered_.size() > 1 ? std::max(last_deadline_, now + kRequestTimeout) : now + time_left;
   const Duration transfer = TransferTime(proposal.bytes());
+  turn.latest_possible = now + kTransferTimeout;
   submission.deadline = turn.latest = last_deadline_ =
-      std::min(turn_deadline + transfer, now + kTransferTimeout);
+      std::min(turn_deadline + transfer, turn.latest_possible);
   turn.allowed = kRequestTimeout + transfer;
   turn.awaited_until = awaited_until;
   if (turns_.size() == 1) turn.began = now;
@@ -141,6 +148,9 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
                           lookups_.LookUp(*commit));
       if (evidence.ok()) proposal.evidence = *std::move(evidence);
       PAUSE_POINT("write.observed");
+    }
+    if (const uint64_t bytes = BytesToCopy(proposal); bytes > 0 && prepared.ok() && !no_room) {
+      prepared = co_await UploadCopies(submission, bytes, turn, ticket);
     }
     // With a token that is in use, the leader's answer takes no room for values.
     if (no_room && (uploads || !proposal.evidence.token)) prepared = StoreIsFull();
@@ -177,12 +187,40 @@ Task<Status> WritePipeline::Upload(Submission& submission, size_t threshold, con
   // That wait is no sign that the store is behind.
   const Duration waited = Elapsed(began, Now());
   const Instant start_by = submission.deadline - upload_time + waited;
-  ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
+  if (!ticket) ticket.emplace(node.open_tickets, gateway_.TakeView()->applied_ts());
   const Status uploaded =
       co_await Within([&turn] { return std::min(turn.Deadline(), turn.awaited_until); },
                       Separate(submission.proposal, threshold, start_by));
   const bool ran_out = !uploaded.ok() && Now() >= turn.Deadline();
   co_return ran_out&& waited > kLeaderSilence / 2 ? NoLeaderInTime() : uploaded;
+}
+
+Task<Status> WritePipeline::UploadCopies(Submission& submission, uint64_t bytes, Turn& turn,
+                                         std::optional<OpenTickets::Hold>& ticket) {
+  if (bytes > kMaxValueBytes) {
+    co_return MakeError(ErrorCode::kInvalid,
+                        "a commit changes the expiry of at most {} bytes of values, not {}",
+                        kMaxValueBytes, bytes);
+  }
+  // A newer value may commit meanwhile. The leader can reuse that while its ticket is open.
+  ticket.emplace(gateway_.shared().open_tickets,
+                 std::min(submission.proposal.ticket.value_or(Timestamp::Max()),
+                          submission.proposal.evidence.as_of - kRequestTimeout));
+  const Duration transfer = TransferTime(bytes);
+  turn.allowed += transfer;
+  submission.deadline = turn.latest = std::min(turn.latest + transfer, turn.latest_possible);
+  last_deadline_ = std::max(last_deadline_, turn.latest);
+  const auto copy = [&]() -> Task<Status> {
+    Proposal& proposal = submission.proposal;
+    co_await CopyValues(gateway_.TakeView(), proposal);
+    const size_t threshold = SeparationThreshold(proposal, gateway_.shared());
+    co_return co_await Upload(submission, threshold, turn, ticket);
+  };
+  const Status copied =
+      co_await Within([&turn] { return std::min(turn.Deadline(), turn.awaited_until); },
+                      lookups_.RunInRoom(ReadBudget::kCopies * bytes, copy));
+  // An upload would blame itself for time that the lookup and the fetch may have used up.
+  co_return copied.Is(ErrorCode::kUnavailable) ? CouldNotCopy() : copied;
 }
 
 Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold, Instant start_by) {

@@ -83,7 +83,8 @@ class WritePipeline {
     }
 
     Instant latest;
-    Instant awaited_until;  // Then its client is told UNKNOWN, and the next read must not wait.
+    Instant latest_possible;  // However much it turns out to transfer.
+    Instant awaited_until;    // Then its client is told UNKNOWN, and the next read must not wait.
     Duration allowed{};
     Instant began = Instant::max();  // When the writes before it had been let go.
     bool prepared = false;
@@ -95,6 +96,9 @@ class WritePipeline {
   // Takes the ticket, and moves the commit's values of `threshold` bytes or more to blobs.
   Task<Status> Upload(Submission& submission, size_t threshold, const Turn& turn,
                       std::optional<OpenTickets::Hold>& ticket);
+  // Uploads again the large values whose expiries the commit changes, which come to `bytes`.
+  Task<Status> UploadCopies(Submission& submission, uint64_t bytes, Turn& turn,
+                            std::optional<OpenTickets::Hold>& ticket);
   Task<Status> Separate(Proposal& proposal, size_t threshold, Instant start_by);
   bool Yields(uint64_t place) const { return yields_after_ && place > let_go_before_yielding_; }
   void NoteVerdict(uint64_t place, const Result<Receipt>& verdict);

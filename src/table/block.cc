@@ -59,8 +59,9 @@ bool Block::IsWellFormed() const {
   for (size_t entry = 0; entry < count_; ++entry) {
     const uint64_t key_end = suffix_bounds_[entry + 1];
     if (suffix_bounds_[entry] > key_end || key_end > suffixes_.size() ||
-        prefix_.size() + Suffix(entry).size() > kMaxKeyBytes || offset(entry) > offset(entry + 1) ||
-        ts(entry) <= Timestamp{} || kinds_[entry] > static_cast<uint64_t>(RowKind::kLast)) {
+        prefix_.size() + Suffix(entry).size() > kMaxStoredKeyBytes ||
+        offset(entry) > offset(entry + 1) || ts(entry) <= Timestamp{} ||
+        kinds_[entry] > static_cast<uint64_t>(RowKind::kLast)) {
       return false;
     }
     if (entry == 0) continue;
@@ -68,6 +69,13 @@ bool Block::IsWellFormed() const {
     if (order > 0 || (order == 0 && ts(entry - 1) <= ts(entry))) return false;
   }
   return true;
+}
+
+bool Block::HasRowHeaders() const {
+  for (size_t entry = 0; entry < count_; ++entry) {
+    if (HasHeader(kind(entry))) return true;
+  }
+  return false;
 }
 
 Result<Block> Block::Check(ClusterId cluster, const Piece& piece, std::string_view stored) {

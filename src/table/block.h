@@ -102,6 +102,7 @@ class Block {
   // Where the entry's extent begins, which is where the one before it ends. Takes count() too.
   uint64_t offset(size_t entry) const { return extent_bounds_[entry]; }
 
+  bool HasRowHeaders() const;
   // Whether the extents fill the tail, as in a data block.
   bool holds_rows() const { return offset(0) == 0 && offset(count_) == tail_size_; }
   // Needs holds_rows(), and a tail that is not compressed.

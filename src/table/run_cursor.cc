@@ -351,8 +351,9 @@ void RunCursor::LandOn(size_t entry) {
   const Block& data = block(kData);
   entries_[kData] = entry;
   data.CopyKey(entry, key_);
-  row_ = {key_, data.ts(entry), data.kind(entry),
-          options_.keys_only ? std::string_view() : data.Payload(entry)};
+  const RowKind kind = data.kind(entry);
+  row_ = {key_, data.ts(entry), kind,
+          options_.keys_only && !HasHeader(kind) ? std::string_view() : data.Payload(entry)};
   state_ = State::kOnRow;
 }
 

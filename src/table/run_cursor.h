@@ -20,7 +20,7 @@ struct TableReadOptions {
   Lane lane = Lane::kBulk;
   // The size of the first read. Later ones follow how much has been read.
   size_t read_ahead_bytes = 4 * kMiB;
-  // Payloads may be left empty, which saves decompressing them.
+  // Payloads with no header may be left empty, which saves decompressing them.
   bool keys_only = false;
   // The cursor may leave out rows later than this,
   Timestamp at = Timestamp::Max();

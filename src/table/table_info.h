@@ -44,7 +44,7 @@ struct TableInfo {
   std::vector<RowSample> samples;
   // Compaction is to rewrite it: it holds dead rows, or may point to a draining blob.
   bool due = false;
-  // In a table of tokens, the latest NOTAFTER of their writes.
+  // In a table of tokens, the latest NOTAFTER of their writes. In one of timers, the last due.
   Timestamp latest_deadline;
   OptionalFields optional_fields;
 
