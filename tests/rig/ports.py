@@ -37,7 +37,7 @@ class Ports:
     def take(self) -> int:
         """The first of four ports in a row, each free along with its peer and HTTP ports."""
         while True:
-            first = random.choice([21_000, 24_000, 27_000]) + 4 * random.randrange(250)
+            first = random.choice([11_000, 14_000, 17_000]) + 4 * random.randrange(250)
             lock = self._locks.enter_context((self._directory / str(first)).open("w"))
             with contextlib.suppress(BlockingIOError):
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
