@@ -30,6 +30,7 @@ and a busy log sends that many in a minute.
 Copies do not help here, and an unlucky leader stood still for a lease about once in ten seconds. A follower's knock then succeeded, and it stood. The election, in the same conditions, took 16 to 25 s and 4 or 5 epochs (two runs).
 Now a node that has itself lately had a request fail every attempt waits 5 s for the store's opinion. Its peers' opinion is as quick as before, so a dead leader is too. Three runs, one with two deputies, had no election, no error, and at most 0.4 s without `LATEST` and 2.6 s without a write.
 The price is 4 s more to replace a leader that is cut off from a store which is also flaky. A store that is plainly down does not count, or every outage would leave that delay behind.
+That wait [now ends a lease after the last failed attempt](bugs/stuck-leader-outlasts-a-flaky-spell.md).
 
 | Rejected on paper | Why |
 | --- | --- |

@@ -102,6 +102,7 @@ class StoreRecorder::Tap : public Store {
   }
 
   uint64_t lapses() const override { return store_->lapses(); }
+  uint64_t setbacks() const override { return store_->setbacks(); }
   bool may_misplace() const override { return store_->may_misplace(); }
   bool has_exact_date() const override { return store_->has_exact_date(); }
   bool may_round_dates_up() const override { return store_->may_round_dates_up(); }

@@ -86,6 +86,7 @@ class SimStore::Client : public Store {
   }
 
   uint64_t lapses() const override { return store_.lapses_[process_.name()]; }
+  uint64_t setbacks() const override { return store_.setbacks_[process_.name()]; }
   bool may_misplace() const override { return store_.conditions_.may_misplace; }
   bool has_exact_date() const override { return store_.conditions_.dates == StoreDates::kExact; }
   bool may_round_dates_up() const override {
@@ -194,6 +195,7 @@ void SimStore::MeetStallsAndThrottling(Request& request) {
   }
   if (conditions_.throttled_share == 0) return;
   for (int failed = 0; faults_.Chance(conditions_.throttled_share);) {
+    ++setbacks_[request.client->name()];
     if (++failed == kAttempts) {
       request.fate = Fate::kFail;
       ++lapses_[request.client->name()];

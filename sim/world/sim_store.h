@@ -230,6 +230,7 @@ class SimStore {
   std::map<std::string, Link> links_;
   std::map<std::string, HedgeTimer> hedge_timers_;
   std::map<std::string, uint64_t> lapses_;
+  std::map<std::string, uint64_t> setbacks_;
   uint64_t capacity_ = UINT64_MAX;
   bool stalled_ = false;
   Signal resumed_;

@@ -67,6 +67,7 @@ class OwnedStore : public Store {
   }
   bool outage() const override { return store_.outage(); }
   uint64_t lapses() const override { return store_.lapses(); }
+  uint64_t setbacks() const override { return store_.setbacks(); }
   StoreLine client_line() const override { return store_.client_line(); }
   bool may_misplace() const override { return store_.may_misplace(); }
   std::optional<Timestamp> date() const override { return store_.date(); }

@@ -61,6 +61,7 @@ class Backend {
   virtual void Delete(std::vector<std::string> names, Reply<Done> reply) = 0;
   virtual bool outage() const { return false; }
   virtual uint64_t lapses() const { return 0; }
+  virtual uint64_t setbacks() const { return 0; }
   virtual StoreLine client_line() const { return {}; }
   virtual bool may_misplace() const { return false; }
   virtual std::optional<Timestamp> date() const = 0;

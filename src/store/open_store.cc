@@ -84,6 +84,7 @@ class BackedStore : public Store {
 
   bool outage() const override { return backend_->outage(); }
   uint64_t lapses() const override { return backend_->lapses(); }
+  uint64_t setbacks() const override { return backend_->setbacks(); }
   StoreLine client_line() const override { return backend_->client_line(); }
   bool may_misplace() const override { return backend_->may_misplace(); }
   std::optional<Timestamp> date() const override { return backend_->date(); }

@@ -138,6 +138,8 @@ class Store {
   virtual bool outage() const { return false; }
   // How many requests have failed for a cause that may pass by itself, as an outage or throttling.
   virtual uint64_t lapses() const { return 0; }
+  // How many attempts have failed so, even if the request then succeeded.
+  virtual uint64_t setbacks() const { return 0; }
 
   // The line that a small get in Lane::kClient would join.
   virtual StoreLine client_line() const { return {}; }

@@ -203,13 +203,15 @@ TEST_F(BallotTest, FailsIfTheLeaderAnswers) {
 }
 
 TEST_F(BallotTest, LeavesALeaderThatAnswersMoreTimeWithAFlakyStore) {
-  given_.store_is_flaky = true;
   Ask(250ms, {{"a", agrees_}, {"b", agrees_}, {"leader", Stance{.holds = 1}}});
-  EXPECT_EQ(ClaimTime(250ms), 5s);
+  given_.store_failed_at = kBegin + 250ms;
+  EXPECT_EQ(ClaimTime(250ms), 1250ms);
+  given_.store_failed_at = kBegin + 4500ms;
+  EXPECT_EQ(ClaimTime(4500ms), 5s);
 }
 
 TEST_F(BallotTest, ReplacesASilentLeaderAsSoonWithAFlakyStore) {
-  given_.store_is_flaky = true;
+  given_.store_failed_at = kBegin + 250ms;
   Ask(250ms, {{"a", agrees_}, {"b", agrees_}});
   EXPECT_EQ(ClaimTime(250ms), 300ms);
 }

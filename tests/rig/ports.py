@@ -25,7 +25,8 @@ def _is_free(port: int) -> bool:
 class Ports:
     """Ports that no other test or benchmark takes until close(), even while nothing listens.
 
-    They lie below those that the kernel gives to outgoing connections.
+    They lie below those that the kernel gives to outgoing connections, and below the leaders' in
+    tests/data, which a node on such a store dials.
     """
 
     def __init__(self) -> None:

@@ -717,6 +717,7 @@ TEST(S3Outage, IsNeverThrottling) {
   EXPECT_FALSE(store.Wait(store.async().Exists("a", Lane::kClient)).ok());
   EXPECT_FALSE(store.async().outage());
   EXPECT_EQ(store.async().lapses(), 2);
+  EXPECT_GT(store.async().setbacks(), 2);
 }
 
 TEST(S3, EveryStalledRequestIsOvertakenThoughOneInFourStalls) {

@@ -16,8 +16,6 @@ using State = Election::State;
 Counter ballots("ballots", "Times this node has asked its peers whether to take over");
 
 constexpr Duration kLongestStagger = 50ms;
-// A store counts as flaky for this long after it has failed a request, unless it is plainly down.
-constexpr Duration kLapseMemory = 10s;
 constexpr Duration kGreetingPatience = 250ms;
 // The first node to ask holds the others back. Each that asks before then costs a dial to all.
 constexpr Duration kAskStaggerPerNode = 8ms;
@@ -40,9 +38,9 @@ void Candidate::Watch(bool linked, Instant replied_at) {
   election_.Watch(tailer_.tail(), node_.replica.view().state->settings.lease, contact, replied_at,
                   Now());
   members_ = std::ssize(node_.shared.members());
-  const uint64_t lapses = storage_.store->lapses();
-  if (std::exchange(lapses_, lapses) != lapses) flaky_until_ = Now() + kLapseMemory;
-  if (storage_.store->outage()) flaky_until_ = kLongAgo;
+  const uint64_t setbacks = storage_.store->setbacks();
+  if (std::exchange(setbacks_, setbacks) != setbacks) store_failed_at_ = Now();
+  if (storage_.store->outage()) store_failed_at_ = kLongAgo;
 }
 
 Stance Candidate::OnGreeting(const Greeting& greeting, Duration request) {
@@ -95,7 +93,7 @@ Election::Circumstances Candidate::Circumstances(Duration request) const {
       .stagger = stagger(std::min(lease / 16, kLongestStagger)),
       .ask_stagger = asks ? std::optional(stagger(members_ * kAskStaggerPerNode)) : std::nullopt,
       .held_up = node_.starvation.held_up(),
-      .store_is_flaky = Now() < flaky_until_,
+      .store_failed_at = store_failed_at_,
       .comes_last = comes_last,
       .held_last = tail.last_claim > 0 && node_.last_led == tail.last_claim &&
                    (tail.campaigns() > 0 || !tail.handover),

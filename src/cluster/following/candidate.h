@@ -60,8 +60,8 @@ class Candidate {
   std::function<void()> wake_;
   const double place_;  // Among the candidates, from 0 to 1.
   int64_t members_ = 0;
-  uint64_t lapses_ = storage_.store->lapses();
-  Instant flaky_until_ = kLongAgo;
+  uint64_t setbacks_ = storage_.store->setbacks();
+  Instant store_failed_at_ = kLongAgo;
   int64_t stood_against_ = -1;  // The last number for which it logged why.
   std::optional<Campaign> campaign_;
   Instant campaign_began_;

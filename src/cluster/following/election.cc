@@ -252,9 +252,7 @@ Instant Election::ClaimTime(const Tail& tail, const Circumstances& given) const 
     return claim_again_at_ + requests * given.request + given.stagger;
   }
   const Duration deference = given.comes_last ? given.lease_setting / 8 + 12 * given.request : 0s;
-  const bool waits_out_luck = given.store_is_flaky && given.ask_stagger;
-  const Duration patience = Patience(
-      tail, given, std::max(given.lease_setting, waits_out_luck ? kPatienceWithFlakyStore : 0s));
+  const Duration patience = Patience(tail, given, given.lease_setting);
   Instant due = tail.moved_at + std::max(patience, PatienceInADuel(tail, given));
   Instant lease_over_at = tail.lease.over_at();
   if (tail.campaigns() > 0) {
@@ -265,6 +263,11 @@ Instant Election::ClaimTime(const Tail& tail, const Circumstances& given) const 
     due =
         std::max(tail.gap.began + patience,
                  tail.moved_at + LongestStandstill(Heartbeat(given.lease_setting) * 5 / 4, create));
+  }
+  if (given.ask_stagger && patience > 0s) {
+    const Instant luck_over_at = std::min(given.store_failed_at + given.lease_setting,
+                                          tail.moved_at + kPatienceWithFlakyStore);
+    due = std::max(due, luck_over_at);
   }
   return std::max(due, lease_over_at) + deference + given.stagger;
 }

@@ -19,7 +19,8 @@ namespace varve {
 // - Its peers', after a quarter of a lease with no sign of life, or as soon as its link is lost.
 // - The store's, after a whole lease. The store may have stalled for all, so the node first knocks,
 //   and claims only if the log still stands still after the store has answered. If the store is
-//   flaky, a lucky knock shows little, so a node that has peers to ask waits for much longer.
+//   flaky, a lucky knock shows little, so a node that has peers to ask counts that lease from the
+//   last of its own attempts that failed, for up to 5 s.
 class Election {
  public:
   struct Circumstances {
@@ -35,8 +36,8 @@ class Election {
     std::optional<Duration> ask_stagger;
     // It has lately been kept from running, so a silence of the leader says little.
     bool held_up = false;
-    // The store has lately failed some of its requests, and served the others.
-    bool store_is_flaky = false;
+    // When the store last failed one of its attempts, unless it was plainly down.
+    Instant store_failed_at = kLongAgo;
     // It handed over, or may not lead, so any other node should come first.
     bool comes_last = false;
     // This process led the newest epoch itself, and has given up.

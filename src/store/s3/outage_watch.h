@@ -13,6 +13,7 @@ class OutageWatch {
  public:
   // Call as each attempt ends.
   void Note(const S3Answer& answer, Instant now) {
+    if (answer.passing()) ++setbacks_;
     // Without its body, a 503 does not say whether the store is down or throttles.
     if (answer.throttled() && answer.code.empty()) return;
     if (answer.passing() && !answer.asks_to_slow_down()) {
@@ -29,6 +30,7 @@ class OutageWatch {
   // As Store's.
   bool outage() const { return last_failure_.load() - kLeastOutage >= first_failure_.load(); }
   uint64_t lapses() const { return lapses_; }
+  uint64_t setbacks() const { return setbacks_; }
 
  private:
   // No server restarts in less.
@@ -39,6 +41,7 @@ class OutageWatch {
   std::atomic<Instant> first_failure_ = kNever;
   std::atomic<Instant> last_failure_ = kLongAgo;
   std::atomic<uint64_t> lapses_ = 0;
+  std::atomic<uint64_t> setbacks_ = 0;
 };
 
 }  // namespace varve

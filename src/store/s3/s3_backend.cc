@@ -270,6 +270,7 @@ class S3Backend : public Backend {
 
   bool outage() const override { return outages_.outage(); }
   uint64_t lapses() const override { return outages_.lapses(); }
+  uint64_t setbacks() const override { return outages_.setbacks(); }
   StoreLine client_line() const override { return pieces_.front().line().Read(); }
   bool may_misplace() const override { return MayBeMinio(server_kind()); }
   bool may_round_dates_up() const override { return server_kind() == ServerKind::kAmazon; }

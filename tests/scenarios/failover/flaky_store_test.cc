@@ -41,19 +41,33 @@ TEST(FlakyStore, ThatThrottlesHalfOfAllRequestsDeposesNoLeader) {
   }
 }
 
-// The store has just failed a request of each follower's, and now only the leader is unlucky.
+// The store fails half of the followers' attempts, and for 3 s all of the leader's.
 TEST(FlakyStore, DeposesNoLeaderThoughItsFollowersAreLucky) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    TestCluster cluster({.node = {.trust_clock = false}, .seed = seed});
+    TestNode& leader = cluster.leader();
+    const int64_t epoch = EpochOf(leader);
+    cluster.store().conditions().throttled_share = 0.5;
+    SimStore::Trap unlucky(cluster.store(), Creates("log/", leader), Fate::kFail);
+    cluster.RunFor(3s);
+    unlucky.Release();
+    cluster.store().conditions().throttled_share = 0;
+    EXPECT_EQ(Outcome(cluster.follower().Submit(Row(1))), "OK") << "seed " << seed;
+    EXPECT_EQ(EpochOf(cluster.leader()), epoch) << "seed " << seed;
+  }
+}
+
+TEST(FlakyStore, ThatIsWellAgainLetsAStuckLeaderBeReplacedInALease) {
   TestCluster cluster({.node = {.trust_clock = false}});
-  TestNode& leader = cluster.leader();
-  const int64_t epoch = EpochOf(leader);
-  cluster.store().conditions().throttled_share = 1;
-  cluster.RunFor(1s);
-  SimStore::Trap unlucky(cluster.store(), Creates("log/", leader), Fate::kFail);
+  TestNode& heir = cluster.follower();
+  const int64_t epoch = EpochOf(heir);
+  cluster.store().conditions().throttled_share = 0.5;
+  cluster.RunFor(10s);
+  ASSERT_EQ(EpochOf(heir), epoch);
   cluster.store().conditions().throttled_share = 0;
-  cluster.RunFor(3s);
-  unlucky.Release();
-  EXPECT_EQ(Outcome(cluster.follower().Submit(Row(1))), "OK");
-  EXPECT_EQ(EpochOf(cluster.leader()), epoch);
+  cluster.leader().CutOffFromStore();
+  cluster.RunFor(2s);
+  EXPECT_GT(EpochOf(heir), epoch);
 }
 
 TEST(FlakyStore, StillLetsALeaderThatIsCutOffBeReplaced) {
