@@ -5,7 +5,10 @@
 namespace varve {
 
 Result<client::Credentials> ClientOptions::LoadCredentials() const {
-  client::Credentials credentials{.password = password};
+  if (!user.empty() && password.path.empty()) {
+    return Error{ErrorCode::kInvalid, "--user needs --password-file"};
+  }
+  client::Credentials credentials{.password = password.text, .user = user};
   if (tls || !tls_authority_file.empty()) {
     ASSIGN_OR_RETURN(credentials.tls, TlsContext::Load({.authority_file = tls_authority_file}));
   }
@@ -23,7 +26,9 @@ void AddClientOptions(CLI::App& command, ClientOptions& options) {
       ->check(is_address)
       ->type_name("HOST:PORT")
       ->default_str(options.nodes.front());
-  AddPasswordOption(command, options.password);
+  FromEnvironment(command.add_option("--user", options.user, "Log in as this user"))
+      ->type_name("NAME");
+  AddSecretOption(command, "--password-file", options.password, "A file that holds the password");
   FromEnvironment(command.add_flag("--tls", options.tls, "Connect with TLS"));
   FromEnvironment(command.add_option("--tls-ca", options.tls_authority_file,
                                      "Connect with TLS, and trust this PEM authority"))

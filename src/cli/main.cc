@@ -105,7 +105,8 @@ int Main(int argc, char** argv) try {
   PrintLine(stderr,
             fmt::format("varve {}: {}", command->get_name(),
                         invalid ? status.error().message : fmt::format("{}", status.error())));
-  if (status.error().message.starts_with("NOAUTH")) PrintLine(stderr, "Use --password-file.");
+  if (status.error().message.starts_with("NOAUTH"))
+    PrintLine(stderr, "Use --password-file, and --user if the cluster has users.");
   return ExitCodeOf(status);
 } catch (const std::exception& error) {
   spdlog::critical("{}", error.what());

@@ -24,12 +24,12 @@ Result<Address> OrBeside(const Address& given, const Address& clients, int offse
 }
 
 Result<std::unique_ptr<Listener>> Listen(std::string_view flag, const Address& address,
-                                         bool has_password,
+                                         bool guarded, std::string_view guards,
                                          decltype(&Listener::Open) open = Listener::Open) {
   ASSIGN_OR_RETURN(const Endpoint endpoint, Resolve(address));
-  if (!has_password && !endpoint.IsLoopback()) {
-    return MakeError(ErrorCode::kInvalid, "{} {} is not loopback, so it needs --password-file",
-                     flag, address.ToString());
+  if (!guarded && !endpoint.IsLoopback()) {
+    return MakeError(ErrorCode::kInvalid, "{} {} is not loopback, so it needs {}", flag,
+                     address.ToString(), guards);
   }
   auto listener = open(endpoint.ToAddress());
   if (!listener.Is(ErrorCode::kInvalid)) return listener;
@@ -79,12 +79,15 @@ Result<NodePorts> NodePorts::Open(const ServeOptions& options) {
                    OrBeside(options.peer_listen, options.listen, kPeerPortOffset));
   ASSIGN_OR_RETURN(const Address http,
                    OrBeside(options.http_listen, options.listen, kHttpPortOffset));
-  const bool has_password = !options.server.password.empty();
+  const SecretOptions& secrets = options.secrets;
+  constexpr std::string_view kForClients = "--password-file or --users-file";
   NodePorts ports{
       .self = {.name = options.name, .may_lead = !options.never_lead, .zone = options.zone}};
-  ASSIGN_OR_RETURN(ports.client, Listen("--listen", options.listen, has_password, Listener::Bind));
-  ASSIGN_OR_RETURN(ports.peer, Listen("--peer-listen", peer, has_password));
-  ASSIGN_OR_RETURN(ports.http, Listen("--http-listen", http, has_password));
+  ASSIGN_OR_RETURN(ports.client, Listen("--listen", options.listen, secrets.guard_clients(),
+                                        kForClients, Listener::Bind));
+  ASSIGN_OR_RETURN(ports.peer, Listen("--peer-listen", peer, secrets.guard_peers(),
+                                      "--peer-secret-file or --password-file"));
+  ASSIGN_OR_RETURN(ports.http, Listen("--http-listen", http, secrets.guard_clients(), kForClients));
   ASSIGN_OR_RETURN(ports.self.client_address,
                    Advertised(options.advertise, options.listen, *ports.client));
   ASSIGN_OR_RETURN(ports.self.peer_address, Advertised(options.advertise, peer, *ports.peer));

@@ -10,7 +10,7 @@ namespace varve {
 
 // A node's three ports, bound but not yet accepting.
 struct NodePorts {
-  // Refuses any address but loopback if there is no password.
+  // Refuses any address but loopback for a port that no secret guards.
   static Result<NodePorts> Open(const ServeOptions& options);
 
   std::unique_ptr<Listener> client;

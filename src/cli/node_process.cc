@@ -88,8 +88,9 @@ std::vector<T*> AddressesOf(std::deque<EventLoop>& loops) {
 
 }  // namespace
 
-NodeProcess::NodeProcess(ServeOptions options)
+NodeProcess::NodeProcess(ServeOptions options, Secrets& secrets)
     : options_(std::move(options)),
+      secrets_(secrets),
       environment_stamp_(EnvironmentStamp()),
       compressors_(kCompressors),
       serving_(options_.threads),
@@ -204,8 +205,10 @@ Task<Status> NodeProcess::KeepTryingStore() {
 }
 
 void NodeProcess::OpenTransport(const Identity& identity, std::unique_ptr<Listener> listener) {
-  const PeerSecurity security{
-      .secret = identity.secret, .tls = options_.server.tls, .password = options_.server.password};
+  secrets_.LearnStoreSecret(identity.secret);
+  const PeerSecurity security{.secret = identity.secret,
+                              .tls = options_.server.tls,
+                              .passwords = secrets_.peer_passwords()};
   protocol_.Call([&] {
     transport_ = std::make_unique<TcpTransport>(std::move(listener), security,
                                                 std::map{std::pair{PeerService::kCache, &sharing_},

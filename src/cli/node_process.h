@@ -23,7 +23,7 @@ namespace varve {
 // A node with its real threads, store, cache and sockets. Use it from the main thread's loop.
 class NodeProcess {
  public:
-  explicit NodeProcess(ServeOptions options);
+  NodeProcess(ServeOptions options, Secrets& secrets);
 
   // Succeeds once clients are served, however long the store is down. It may be cancelled.
   Task<Status> Start(NodePorts ports);
@@ -62,6 +62,7 @@ class NodeProcess {
   void WatchWrites(ClusterId cluster);
 
   const ServeOptions options_;
+  Secrets& secrets_;
   const std::string environment_stamp_;
   SpareTime spare_time_{{}};
   EventLoop protocol_;

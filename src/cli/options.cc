@@ -1,19 +1,15 @@
 #include "cli/options.h"
 
 #include <algorithm>
-#include <fstream>
 #include <map>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
 #include "base/quantities.h"
-#include "net/descriptor.h"
 
 namespace varve {
 namespace {
-
-constexpr size_t kMaxPasswordBytes = 512;
 
 template <typename T, typename Parser>
 CLI::Option* AddParsed(CLI::App& command, const std::string& flag, T& value,
@@ -24,23 +20,6 @@ CLI::Option* AddParsed(CLI::App& command, const std::string& flag, T& value,
     value = *std::move(parsed);
   };
   return command.add_option_function<std::string>(flag, assign, help);
-}
-
-Result<std::string> ReadPassword(const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string password(kMaxPasswordBytes + 3, '\0');
-  file.read(password.data(), std::ssize(password));
-  if (!file.is_open() || file.bad()) {
-    const std::string cause = SystemMessage();
-    return MakeError(ErrorCode::kInvalid, "cannot read {}: {}", Quoted(path), cause);
-  }
-  password.resize(file.gcount());
-  if (password.ends_with('\n')) password.resize(password.size() - 1 - password.ends_with("\r\n"));
-  if (password.empty() || password.size() > kMaxPasswordBytes) {
-    return MakeError(ErrorCode::kInvalid, "{} must hold a password of 1 to {} bytes", Quoted(path),
-                     kMaxPasswordBytes);
-  }
-  return password;
 }
 
 std::string VariableFor(const std::string& option_name) {
@@ -107,12 +86,6 @@ CLI::Option* AddDeputiesOption(CLI::App& command, uint32_t& deputies) {
 
 uint32_t DefaultDeputies(std::string_view store_url) {
   return store_url.starts_with("s3://") ? 2 : 0;
-}
-
-CLI::Option* AddPasswordOption(CLI::App& command, std::string& password) {
-  return FromEnvironment(AddParsed(command, "--password-file", password,
-                                   "A file that holds the clients' password", ReadPassword)
-                             ->type_name("FILE"));
 }
 
 CLI::Option* FromEnvironment(CLI::Option* option) {

@@ -29,8 +29,6 @@ void AddSettingOptions(CLI::App& command, Settings& settings);
 CLI::Option* AddDeputiesOption(CLI::App& command, uint32_t& deputies);
 // What a new cluster has without that option. A look at a directory is quicker than a vouch.
 uint32_t DefaultDeputies(std::string_view store_url);
-// --password-file, which also comes from VARVE_PASSWORD_FILE. `password` gets what the file holds.
-CLI::Option* AddPasswordOption(CLI::App& command, std::string& password);
 
 // Lets an option such as --cache-dir come from VARVE_CACHE_DIR.
 CLI::Option* FromEnvironment(CLI::Option* option);

@@ -58,22 +58,26 @@ Task<> DrainAndEnd(NodeProcess& process, Promise<Status> end) {
   end.Set(kOk);
 }
 
-// A closed terminal or a rotation of logs is no reason to stop.
-Task<int> NextStop(StopSignals& signals) {
+// SIGHUP stops nothing. The TLS files need none, since they are watched.
+Task<int> NextStop(StopSignals& signals, Secrets& secrets) {
   while (true) {
     const int signal = co_await signals.Next();
     if (signal != SIGHUP) co_return signal;
-    spdlog::info("ignoring SIGHUP: there is nothing to reload, and SIGTERM stops a node");
+    if (!secrets.Reload()) {
+      spdlog::info(
+          "ignoring SIGHUP: no file of users or secrets can be read again. SIGTERM stops a node");
+    }
   }
 }
 
 // SIGTERM drains first. SIGINT, or a second signal, stops at once.
-Task<> EndOnSignal(StopSignals& signals, NodeProcess& process, Promise<Status> end) {
+Task<> EndOnSignal(StopSignals& signals, Secrets& secrets, NodeProcess& process,
+                   Promise<Status> end) {
   TaskScope draining;
-  if (co_await NextStop(signals) == SIGTERM) {
+  if (co_await NextStop(signals, secrets) == SIGTERM) {
     spdlog::info("draining");
     draining.Spawn(DrainAndEnd(process, end));
-    co_await NextStop(signals);
+    co_await NextStop(signals, secrets);
   }
   end.Set(kOk);
 }
@@ -85,6 +89,11 @@ Task<Status> Serve(ServeOptions options) {
   if (options.cache.disk_bytes > 0 && options.cache.directory.empty()) {
     co_return Error{ErrorCode::kInvalid, "--cache-dir is required, unless --cache-disk is 0"};
   }
+  if (options.http_tls && options.tls.certificate_file.empty()) {
+    co_return Error{ErrorCode::kInvalid, "--http-tls needs --tls-cert"};
+  }
+  CO_ASSIGN_OR_RETURN(const auto secrets, Secrets::Load(options.secrets));
+  options.server.accounts = secrets->accounts();
   const std::string tls_stamp = StampOf(options.tls);
   if (!options.tls.certificate_file.empty()) {
     CO_ASSIGN_OR_RETURN(options.server.tls, TlsContext::Load(options.tls));
@@ -96,16 +105,17 @@ Task<Status> Serve(ServeOptions options) {
   const TlsContextPtr page_tls = TlsForStatusPage(tls, advertised.host);
   options.server.max_connections = FitConnections(options.server.max_connections, options.threads);
 
-  StopSignals signals;
+  StopSignals signals(/*hears_ignored_hang_up=*/true);
   const SignalDeadline signal_deadline;
   std::optional<ExitDeadline> deadline;
-  NodeProcess process(options);
-  const StatusPort status_port(process, std::move(ports.http), {options.server.password, page_tls});
+  NodeProcess process(options, *secrets);
+  const StatusPort status_port(process, std::move(ports.http), *secrets,
+                               {.served = options.http_tls ? tls : nullptr, .dialled = page_tls});
   const Promise<Status> end;
   TaskScope running;
   running.Spawn(StartOrEnd(process, std::move(ports), end));
   running.Spawn(EndOnFailure(process, end));
-  running.Spawn(EndOnSignal(signals, process, end));
+  running.Spawn(EndOnSignal(signals, *secrets, process, end));
   const auto peers = [&] { return PeersOf(process, options.name); };
   if (tls) running.Spawn(KeepRenewed(tls, options.tls, tls_stamp, advertised.host, peers));
   const Status outcome = co_await end.future();
@@ -141,6 +151,13 @@ Action DefineServe(CLI::App& command) {
                              "The status page and metrics; by default --listen's port + 2000"));
   FromEnvironment(command.add_flag("--never-lead", options->never_lead, "Stand in no election"));
   AddCommonServeOptions(command, *options);
+  FromEnvironment(command.add_option("--users-file", options->secrets.users_path,
+                                     "A TOML file of users, with their roles and prefixes"))
+      ->type_name("FILE");
+  AddSecretOption(command, "--peer-secret-file", options->secrets.peer_secret,
+                  "A file that holds what nodes prove to each other, in the password's place");
+  FromEnvironment(
+      command.add_flag("--http-tls", options->http_tls, "Use --tls-cert on the HTTP port too"));
   return [options] { return RunTask(Serve(*options)); };
 }
 

@@ -48,7 +48,8 @@ void AddCommonServeOptions(CLI::App& command, ServeOptions& options) {
       ->check(FitsTheMachine);
   FromEnvironment(AddSize(command, "--cache-disk", options.cache.disk_bytes,
                           "Disk for the same, or 0 for no disk cache"));
-  AddPasswordOption(command, options.server.password);
+  AddSecretOption(command, "--password-file", options.secrets.password,
+                  "A file that holds the clients' password");
   AddTlsOptions(command, options.tls);
   add("--max-connections", options.server.max_connections, "Clients beyond this are refused")
       ->check(CLI::Range(1, 1'000'000).description(""))

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cache/cache.h"
+#include "cli/secrets.h"
 #include "flow/tuning.h"
 #include "net/address.h"
 #include "net/ports.h"
@@ -35,7 +36,9 @@ struct ServeOptions {
   bool trust_host_clock = false;
   CacheOptions cache{.disk_bytes = 10 * kGiB};
   ServerOptions server;
+  SecretOptions secrets;
   TlsOptions tls;
+  bool http_tls = false;
   std::string log_level = "info";
 };
 

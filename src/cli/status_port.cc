@@ -17,19 +17,20 @@ HttpReply Verdict(const Status& status) {
 }  // namespace
 
 StatusPort::StatusPort(NodeProcess& process, std::unique_ptr<Listener> listener,
-                       client::Credentials credentials)
+                       const Secrets& secrets, const Tls& tls)
     : process_(process),
-      surveyor_(std::move(credentials)),
-      server_(std::move(listener), Routes()) {}
+      secrets_(secrets),
+      surveyor_({.tls = tls.dialled}),
+      server_(std::move(listener), Routes(), secrets.accounts(), tls.served) {}
 
 HttpRoutes StatusPort::Routes() {
   return {
-      {"/", [this] { return Page(); }},
-      {"/status.json", [this] { return ClusterStatus(); }},
-      {"/metrics", [this] { return Metrics(); }},
-      {"/livez", [this] { return Live(); }},
-      {"/readyz", [this] { return Ready(); }},
-      {"/readyz/follower", [this] { return ReadyFollower(); }},
+      {"/", {[this] { return Page(); }}},
+      {"/status.json", {[this] { return ClusterStatus(); }}},
+      {"/metrics", {[this] { return Metrics(); }, /*is_public=*/true}},
+      {"/livez", {[this] { return Live(); }, /*is_public=*/true}},
+      {"/readyz", {[this] { return Ready(); }, /*is_public=*/true}},
+      {"/readyz/follower", {[this] { return ReadyFollower(); }, /*is_public=*/true}},
   };
 }
 
@@ -56,6 +57,8 @@ Task<> StatusPort::Survey() {
   for (const InfoField& field : process_.Info()) {
     if (field.name == "varve_cluster_id") cluster_id = std::get<std::string>(field.value);
   }
+  const client::Credentials login = secrets_.own_login();
+  surveyor_.LogInAs(login.user, login.password);
   report_ = ToJson(co_await surveyor_.Survey(cluster_id, std::move(nodes)));
   surveyed_at_ = Now();
   surveyed_.Notify();

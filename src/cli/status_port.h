@@ -14,9 +14,14 @@ namespace varve {
 // main thread's loop, so it answers while the node starts, drains or is overloaded.
 class StatusPort {
  public:
-  // `credentials` log in to the other nodes.
-  StatusPort(NodeProcess& process, std::unique_ptr<Listener> listener,
-             client::Credentials credentials);
+  // Each is null for plain TCP.
+  struct Tls {
+    TlsContextPtr served;
+    TlsContextPtr dialled;  // For the nodes' client ports.
+  };
+
+  StatusPort(NodeProcess& process, std::unique_ptr<Listener> listener, const Secrets& secrets,
+             const Tls& tls);
 
  private:
   HttpRoutes Routes();
@@ -29,6 +34,7 @@ class StatusPort {
   Task<> Survey();
 
   NodeProcess& process_;
+  const Secrets& secrets_;
   Surveyor surveyor_;
   std::string report_;
   Instant surveyed_at_ = kLongAgo;

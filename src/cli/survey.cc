@@ -135,6 +135,13 @@ std::string ToJson(const ClusterReport& report) {
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
+void Surveyor::LogInAs(const std::string& user, const std::string& password) {
+  if (user == credentials_.user && password == credentials_.password) return;
+  credentials_.user = user;
+  credentials_.password = password;
+  connections_.clear();
+}
+
 Task<ClusterReport> Surveyor::Survey(std::string cluster_id, std::vector<client::NodeEntry> nodes) {
   std::ranges::sort(nodes, {}, &client::NodeEntry::name);
   std::erase_if(connections_, [&nodes](const auto& entry) {

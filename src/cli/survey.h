@@ -50,6 +50,9 @@ class Surveyor {
  public:
   explicit Surveyor(client::Credentials credentials) : credentials_(std::move(credentials)) {}
 
+  // For the surveys to come.
+  void LogInAs(const std::string& user, const std::string& password);
+
   // An answer counts only if it has this cluster's id and the node's name.
   Task<ClusterReport> Survey(std::string cluster_id, std::vector<client::NodeEntry> nodes);
 

@@ -62,7 +62,7 @@ Task<Status> Run(LocalClusterOptions options) {
 }
 
 Task<Status> Up(UpOptions options) {
-  options.cluster.password = options.serve.server.password;
+  options.cluster.password = options.serve.secrets.password.text;
   if (!options.serve.tls.certificate_file.empty()) {
     CO_ASSIGN_OR_RETURN(options.cluster.tls, TlsContext::Load(options.serve.tls));
   }

@@ -114,7 +114,8 @@ void Connection::LogIn() {
 Status Connection::Prove(std::string_view challenge_reply) {
   ASSIGN_OR_RETURN(const std::string_view challenge, ParseText(challenge_reply));
   const LoginTerms terms{std::string(challenge), NewChallenge(),
-                         credentials_.advertised.contains(address_) ? address_ : ""};
+                         credentials_.advertised.contains(address_) ? address_ : "",
+                         credentials_.user};
   const auto check = [this, terms](std::string_view reply) -> Status {
     const Result<std::string_view> proof = ParseText(reply);
     if (!proof.ok() || *proof != terms.NodeProof(credentials_.password)) {
@@ -127,8 +128,10 @@ Status Connection::Prove(std::string_view challenge_reply) {
   const auto note_referral = [this, terms](const Error& error) {
     referral_ = ReferralIn(error.message, terms, credentials_.password);
   };
-  Greet({"LOGIN", terms.client_challenge, terms.address, terms.ClientProof(credentials_.password)},
-        check, note_referral);
+  Request login = {"LOGIN", terms.client_challenge, terms.address,
+                   terms.ClientProof(credentials_.password)};
+  if (!terms.user.empty()) login.push_back(terms.user);
+  Greet(login, check, note_referral);
   return kOk;
 }
 

@@ -26,6 +26,7 @@ struct Credentials {
   std::string cluster_id;  // If not empty, no request is sent to a node of another cluster.
   // Addresses that nodes have given as their own. No other node takes a login at one of them.
   std::set<std::string> advertised;
+  std::string user;  // Empty for the default user.
 };
 
 // Pipelined requests to one node, answered in order. It dials and logs in when it is first used,

@@ -10,7 +10,8 @@ namespace {
 
 std::string Prove(std::string_view side, const LoginTerms& terms, std::string_view password) {
   const std::string statement =
-      fmt::format("{} {} {} {}", side, terms.node_challenge, terms.client_challenge, terms.address);
+      fmt::format("{} {} {} {}{}{}", side, terms.node_challenge, terms.client_challenge,
+                  terms.address, terms.user.empty() ? "" : " ", terms.user);
   return absl::BytesToHexString(Sign(password, statement));
 }
 
@@ -27,7 +28,7 @@ std::string LoginTerms::NodeProof(std::string_view password) const {
 }
 
 std::string LoginTerms::ReferralProof(std::string_view password, std::string_view own) const {
-  return Prove("moved", {node_challenge, client_challenge, std::string(own)}, password);
+  return Prove("moved", {node_challenge, client_challenge, std::string(own), user}, password);
 }
 
 }  // namespace varve

@@ -21,6 +21,7 @@ struct LoginTerms {
   // Only the node that advertises this takes the proof, so whatever has taken over an address
   // cannot pass it on to another. Empty for any node, as behind a balancer.
   std::string address;
+  std::string user;  // Empty for the default user.
 };
 
 }  // namespace varve

@@ -33,7 +33,7 @@ Result<Introduction> PeerHandshake::Read(std::string_view bytes) const {
   if (!IsSignature(bytes.substr(fields.size()), secret,
                    Statement(role != PeerRole::kDialler, fields, channel_binding))) {
     return Error{ErrorCode::kInvalid,
-                 "it does not know this cluster's secret, or has another password"};
+                 "it does not know this cluster's secret, or has another password or peer secret"};
   }
   if (field(0) >= kPeerServices) {
     return Error{ErrorCode::kInvalid, "it asks for a service that this release does not have"};

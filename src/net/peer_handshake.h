@@ -5,7 +5,7 @@
 //   3 bytes:   the service, and the oldest and newest version that the sender speaks
 //   32 bytes:  HMAC-SHA256(secret, "dial" or "accept" + those 3 bytes + the TLS channel binding)
 //
-// With a password, `secret` is HMAC-SHA256(the store's secret, "peer" + the password).
+// With one of the PeerPasswords, `secret` is HMAC-SHA256(the store's secret, "peer" + that).
 // No two sessions have one binding, so an introduction cannot be replayed or relayed. Every release
 // must keep this layout, since it is read before a version is agreed.
 #pragma once

@@ -41,8 +41,9 @@ void UnblockStopSignals() {
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
-StopSignals::StopSignals() {
-  const sigset_t signals = StopSet();
+StopSignals::StopSignals(bool hears_ignored_hang_up) {
+  sigset_t signals = StopSet();
+  if (hears_ignored_hang_up) sigaddset(&signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   Attach(Descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK)), 0);
 }

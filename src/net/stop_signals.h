@@ -12,7 +12,8 @@ namespace varve {
 // thread, so that they all inherit the mask that it sets.
 class StopSignals final : private Pollable {
  public:
-  StopSignals();
+  // A process that SIGHUP does not stop can ask to hear it even under `nohup`.
+  explicit StopSignals(bool hears_ignored_hang_up = false);
 
   // The number of the next signal that no earlier call has claimed.
   Future<int> Next();

@@ -23,6 +23,7 @@ TcpLink::TcpLink(const Address& address, PeerService service, const PeerSecurity
     : role_(PeerRole::kDialler),
       service_(service),
       security_(security),
+      dialled_(address),
       verdict_(std::move(verdict)),
       peer_(address.ToString()),
       stream_(std::make_unique<Stream>(static_cast<Handler&>(*this), address, security.tls)) {
@@ -75,13 +76,32 @@ void TcpLink::ReportStep() const {
 }
 
 PeerHandshake TcpLink::handshake() const {
-  const bool bare = security_.password.empty();
-  return {role_, bare ? security_.secret : Sign(security_.secret, "peer" + security_.password),
+  const std::string& password = passwords_.front();
+  return {role_, password.empty() ? security_.secret : Sign(security_.secret, "peer" + password),
           stream_->ChannelBinding()};
 }
 
+Result<Introduction> TcpLink::ReadIntroduction(std::string_view bytes) {
+  while (true) {
+    Result<Introduction> other = handshake().Read(bytes);
+    if (other.ok() || role_ == PeerRole::kDialler || passwords_.size() == 1) return other;
+    passwords_.erase(passwords_.begin());
+  }
+}
+
+// An acceptor that does not know the password closes without a word. It may know the one before.
+void TcpLink::OnClose(const Error& reason) {
+  if (!verdict_ || !std::exchange(introduced_, false) || passwords_.size() == 1) {
+    return Close(reason);
+  }
+  passwords_.erase(passwords_.begin());
+  incoming_.clear();
+  stream_ = std::make_unique<Stream>(static_cast<Handler&>(*this), dialled_, security_.tls);
+}
+
 void TcpLink::OnOpen() {
-  if (role_ == PeerRole::kDialler) Introduce();
+  introduced_ = role_ == PeerRole::kDialler;
+  if (introduced_) Introduce();
   ReportStep();
 }
 
@@ -101,7 +121,7 @@ bool TcpLink::Fill(std::string_view& bytes, size_t size) {
 
 void TcpLink::ReceiveHandshake(std::string_view& bytes) {
   if (!Fill(bytes, kIntroductionBytes)) return;
-  const Result<Introduction> other = handshake().Read(std::exchange(incoming_, {}));
+  const Result<Introduction> other = ReadIntroduction(std::exchange(incoming_, {}));
   if (!other.ok()) return Close(other.error());
   if (role_ == PeerRole::kAcceptor) {
     service_ = other->service;

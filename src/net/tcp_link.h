@@ -9,6 +9,7 @@
 #include "base/transport.h"
 #include "net/congestion_control.h"
 #include "net/peer_handshake.h"
+#include "net/peer_passwords.h"
 #include "net/stream.h"
 
 namespace varve {
@@ -20,8 +21,8 @@ struct PeerSecurity {
   // How long the other end has to prove itself.
   Duration patience = 5s;
   PeerVersions versions = OwnPeerVersions();
-  // If set, each end must know it too, since whoever can read the store knows the secret.
-  std::string password;
+  // The two ends must have one of these in common.
+  std::shared_ptr<const PeerPasswords> passwords = std::make_shared<PeerPasswords>();
 };
 
 // A link over one TLS stream, which ends at the first byte that the other end did not send in just
@@ -64,12 +65,14 @@ class TcpLink final : public Link, private Stream::Handler {
   void OnOpen() override;
   void OnData(std::string_view bytes) override;
   void OnDamage() override;
-  void OnClose(const Error& reason) override { Close(reason); }
+  void OnClose(const Error& reason) override;
 
   void Close(const Error& reason);
   void LimitHandshake();
   void ReportStep() const;
   PeerHandshake handshake() const;
+  // An acceptor finds out which password the other end has used, and then uses that.
+  Result<Introduction> ReadIntroduction(std::string_view bytes);
   void Introduce() { stream_->Write(handshake().Write({service_, security_.versions})); }
   // Moves the front of `bytes` to `incoming_`, and says whether that now has `size` bytes.
   bool Fill(std::string_view& bytes, size_t size);
@@ -81,7 +84,10 @@ class TcpLink final : public Link, private Stream::Handler {
   PeerService service_ = {};
   uint8_t version_ = 0;
   const PeerSecurity security_;
-  Verdict verdict_;  // Empty once it is given.
+  std::vector<std::string> passwords_ = security_.passwords->all();  // The first is in use.
+  Address dialled_;
+  bool introduced_ = false;  // As the dialler, on this stream.
+  Verdict verdict_;          // Empty once it is given.
   std::shared_ptr<Done> unproven_ =
       std::make_shared<Done>();  // Its timer runs only while this lives.
   std::string peer_;

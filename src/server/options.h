@@ -1,18 +1,20 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "base/types.h"
 #include "catalog/identity.h"
 #include "net/tls.h"
+#include "server/access/accounts.h"
 
 namespace varve {
 
 struct ServerOptions {
-  std::string password;  // Empty for none.
-  TlsContextPtr tls;     // Null for plain TCP.
+  std::shared_ptr<const Accounts> accounts = std::make_shared<Accounts>();
+  TlsContextPtr tls;  // Null for plain TCP.
   size_t max_connections = 30'000;
   // Bounds what all connections together hold in requests, queued commands and unread replies.
   size_t buffer_bytes = 1 * kGiB;

@@ -1,5 +1,6 @@
 """Real clusters of `varve` processes on loopback, for the end-to-end tests."""
 
+import base64
 import contextlib
 import re
 import signal
@@ -58,9 +59,16 @@ def is_refused(port):
         return probe.connect_ex(("127.0.0.1", port)) != 0
 
 
-def fetch(url, method="GET"):
-    """The status and the text of an HTTP reply. The status is None if there is no reply."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+def fetch(url, method="GET", login=None, tls=None):
+    """The status and the text of an HTTP reply. The status is None if there is no reply.
+    `login` is a user and a password."""
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}),
+        *([urllib.request.HTTPSHandler(context=tls)] if tls else []),
+    )
+    if login:
+        pair = base64.b64encode(":".join(login).encode()).decode()
+        opener.addheaders.append(("Authorization", f"Basic {pair}"))
     try:
         with opener.open(urllib.request.Request(url, method=method), timeout=PATIENCE) as reply:
             return reply.status, reply.read().decode()

@@ -80,10 +80,35 @@ TEST_F(TransportTest, ANodeOfAnotherClusterGetsNoLink) {
 }
 
 TEST_F(TransportTest, TheStoresSecretAloneGetsNoLinkToANodeWithAPassword) {
-  Serve({.secret = security_.secret, .password = "sesame"});
+  Serve({.secret = security_.secret, .passwords = std::make_shared<PeerPasswords>("sesame")});
   Dial(security_);
   ASSERT_TRUE(RunUntil([&] { return dialled_.closes == 1 || accepted_.link; }));
   EXPECT_EQ(accepted_.link, nullptr);
+}
+
+TEST_F(TransportTest, ANodeWithANewPasswordLinksToOneWithTheOldUntilItIsSetAgain) {
+  const auto changed = std::make_shared<PeerPasswords>("old");
+  changed->Set("new");
+  PeerSecurity ahead = security_;
+  PeerSecurity behind = security_;
+  ahead.passwords = changed;
+  behind.passwords = std::make_shared<PeerPasswords>("old");
+  const auto links = [this](const PeerSecurity& from, const PeerSecurity& to) {
+    dialled_.link.reset();
+    accepted_.link.reset();
+    accepted_.messages.clear();
+    dialled_.closes = 0;
+    Serve(to);
+    Dial(from);
+    dialled_.link->Send(Bytes::Copy("record"));
+    EXPECT_TRUE(RunUntil([&] { return dialled_.closes == 1 || !accepted_.messages.empty(); }));
+    return dialled_.closes == 0;
+  };
+  EXPECT_TRUE(links(ahead, behind));
+  EXPECT_TRUE(links(behind, ahead));
+  changed->Set("new");
+  EXPECT_FALSE(links(ahead, behind));
+  EXPECT_FALSE(links(behind, ahead));
 }
 
 TEST_F(TransportTest, WithNoHandlerLinksAreClosed) {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "server/access/user.h"
+#include "server/access/accounts.h"
 #include "server/resp/reply.h"
 #include "server/resp/request.h"
 #include "server/service.h"
@@ -54,11 +54,8 @@ struct Client {
     if (large && memory.refuses_large()) return memory.Refusal();
     return kOk;
   }
-  bool needs_login() const { return !logged_in && !service.options.password.empty(); }
-  const User& user() const {
-    static const User only{.name = "default", .role = UserRole::kAdmin};
-    return only;
-  }
+  bool needs_login() const { return login.needed(); }
+  const User& user() const { return login.user(); }
 
   Service& service;
   Session session;
@@ -73,7 +70,7 @@ struct Client {
   const Instant connected_at = Now();
   Instant last_input = connected_at;  // A request's wait counts from this.
   std::string challenge;              // For the next LOGIN with a proof.
-  bool logged_in = false;
+  Login login{*service.options.accounts};
   bool read_only = false;
   bool wants_other_database = false;  // Some clients go on after a refused SELECT.
   bool quitting = false;

@@ -61,6 +61,7 @@ size_t Interpreter::bytes() const {
 
 bool Interpreter::TryRun(Request& request, IsStale is_stale) {
   UnwrapDeadline(request);
+  client_.login.Refresh();
   const Result<const CommandSpec*> admitted = Admit(request, is_stale);
   const bool allowed = admitted.ok() && !client_.needs_login();
   if (allowed && TryOverlap(**admitted, request)) return true;
@@ -114,7 +115,7 @@ Result<const CommandSpec*> Interpreter::Admit(const Request& request, IsStale is
         "WITHDEADLINE takes another command, and then MAXTS or NOTAFTER and a timestamp");
   }
   ASSIGN_OR_RETURN(const CommandSpec* spec, Recognize(request));
-  RETURN_IF_ERROR(Permit(client_.user(), *spec, request));
+  if (!client_.needs_login()) RETURN_IF_ERROR(Permit(client_.user(), *spec, request));
   if (client_.multi && spec->name == "exec") {
     RETURN_IF_ERROR(Permit(client_.user(), *client_.multi, client_.watches));
   }

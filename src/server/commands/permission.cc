@@ -1,5 +1,7 @@
 #include "server/commands/permission.h"
 
+#include "server/access/ownership.h"
+
 namespace varve::resp {
 namespace {
 
@@ -33,7 +35,7 @@ Status Permit(const User& user, const CommandSpec& spec, const Request& request)
 }
 
 Status Permit(const User& user, const Multi& multi, const Watches& watches) {
-  if (user.role == UserRole::kAdmin && !user.confined()) return kOk;
+  if (user.unlimited()) return kOk;
   for (const Step& step : multi.steps) RETURN_IF_ERROR(Permit(user, *step.spec, step.request));
   for (const auto& [key, since] : watches.since) RETURN_IF_ERROR(user.CheckKey(key));
   return kOk;
@@ -49,6 +51,7 @@ Status PlanAllowed(const Reader& reader, const Call& call, Read& read) {
 
 Result<Write> PlanAllowed(const User& user, Planner plan, const Request& request) {
   Result<Write> write = plan(request);
+  if (write.ok()) MakeTokenOwn(user, write->commit.token);
   if (!write.ok() || !user.confined()) return write;
   for (const Op& op : write->commit.ops) RETURN_IF_ERROR(user.CheckKey(op.key));
   return write;

@@ -13,7 +13,8 @@ Status Permit(const User& user, const CommandSpec& spec, const Request& request)
 // For EXEC, since the user may have lost rights after its commands were queued.
 Status Permit(const User& user, const Multi& multi, const Watches& watches);
 
-// Each runs a command's planner, and checks the keys and the range of what it has planned.
+// Each runs a command's planner, and checks the keys and the range of what it has planned. A
+// commit's token becomes the user's own.
 Status PlanAllowed(const Reader& reader, const Call& call, Read& read);
 Result<Write> PlanAllowed(const User& user, Planner plan, const Request& request);
 

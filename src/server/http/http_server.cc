@@ -2,6 +2,8 @@
 
 #include <sstream>
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
@@ -26,6 +28,9 @@ std::string Serialize(HttpReply response, bool with_body) {
   message.set(http::field::content_type, response.content_type);
   message.set(http::field::cache_control, "no-store");
   message.set(http::field::allow, "GET, HEAD, OPTIONS");
+  if (response.status == 401) {
+    message.set(http::field::www_authenticate, R"(Basic realm="Varve", charset="UTF-8")");
+  }
   message.set("X-Content-Type-Options", "nosniff");
   message.set("Content-Security-Policy",
               "default-src 'none'; connect-src 'self'; img-src data:; "
@@ -36,12 +41,31 @@ std::string Serialize(HttpReply response, bool with_body) {
   return std::move(out).str();
 }
 
+// Nothing, if the request's Authorization header lets it in.
+std::optional<HttpReply> RefusalOf(const Accounts& accounts, std::string_view authorization) {
+  constexpr std::string_view kScheme = "Basic ";
+  if (accounts.open()) return std::nullopt;
+  std::string pair;
+  if (!absl::StartsWithIgnoreCase(std::string(authorization), std::string(kScheme)) ||
+      !absl::Base64Unescape(std::string(authorization.substr(kScheme.size())), &pair) ||
+      pair.find(':') == std::string::npos) {
+    return HttpReply{401, "give a user and a password\n"};
+  }
+  const std::string name = pair.substr(0, pair.find(':'));
+  const auto grant =
+      accounts.CheckPassword(name.empty() ? kDefaultUser : name, pair.substr(name.size() + 1));
+  if (!grant) return HttpReply{401, "wrong user or password\n"};
+  const Status allowed = grant->user->CheckAllKeys("this page");
+  if (allowed.ok()) return std::nullopt;
+  return HttpReply{403, allowed.error().message + "\n"};
+}
+
 }  // namespace
 
 class HttpServer::Exchange : private Stream::Handler {
  public:
   Exchange(HttpServer& server, Descriptor socket)
-      : server_(server), stream_(*this, std::move(socket)) {
+      : server_(server), stream_(*this, std::move(socket), server.tls_) {
     parser_.header_limit(kMaxRequestBytes);
     tasks_.Spawn(Expire());
   }
@@ -76,7 +100,11 @@ class HttpServer::Exchange : private Stream::Handler {
     const std::string_view target = parser_.get().target();
     const auto route = server_.routes_.find(target.substr(0, target.find('?')));
     if (route == server_.routes_.end()) co_return Reply({404, "no such page\n"});
-    Reply(co_await route->second());
+    if (!route->second.is_public) {
+      auto refusal = RefusalOf(*server_.accounts_, parser_.get()[http::field::authorization]);
+      if (refusal) co_return Reply(*std::move(refusal));
+    }
+    Reply(co_await route->second.answer());
   }
 
   void Reply(HttpReply response) {
@@ -97,8 +125,12 @@ class HttpServer::Exchange : private Stream::Handler {
   TaskScope tasks_;
 };
 
-HttpServer::HttpServer(std::unique_ptr<Listener> listener, HttpRoutes routes)
-    : routes_(std::move(routes)), listener_(std::move(listener)) {
+HttpServer::HttpServer(std::unique_ptr<Listener> listener, HttpRoutes routes,
+                       std::shared_ptr<const Accounts> accounts, TlsContextPtr tls)
+    : routes_(std::move(routes)),
+      accounts_(std::move(accounts)),
+      tls_(std::move(tls)),
+      listener_(std::move(listener)) {
   listener_->Start([this](Descriptor socket) {
     if (exchanges_.size() >= FitStrangers(kMaxConnections)) exchanges_.pop_front();
     exchanges_.emplace_back(*this, std::move(socket));

@@ -218,13 +218,14 @@ def test_the_password_is_needed_and_never_shown(start_cluster, tmp_path):
         node.client(password=None).get("shipment/7")
     assert "--password-file" in status(node).stderr
     wait_for_members(node, 2, "--password-file", password_file)
-    assert json.loads(fetch(node.url + "/status.json")[1])["healthy"]
+    login = ("default", password)
+    assert json.loads(fetch(node.url + "/status.json", login=login)[1])["healthy"]
     shown = [
         node.log(),
         repr(node.info()),
         repr(node.client().config_get("*")),
         Path(f"/proc/{node.process.pid}/cmdline").read_text(),
-        *(fetch(node.url + path)[1] for path in ("/", "/metrics", "/status.json")),
+        *(fetch(node.url + path, login=login)[1] for path in ("/", "/metrics", "/status.json")),
     ]
     assert not any(password in text for text in shown)
 

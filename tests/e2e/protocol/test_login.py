@@ -53,7 +53,7 @@ def stranger_at(port, answer):
 
 
 def status_page(node):
-    return json.loads(fetch(f"{node.url}/status.json")[1])
+    return json.loads(fetch(f"{node.url}/status.json", login=("", PASSWORD))[1])
 
 
 @pytest.mark.parametrize("answer", ANSWERS)

@@ -5,7 +5,7 @@ import socket
 import ssl
 
 import pytest
-from harness import PATIENCE, fetch, wait_until
+from harness import PATIENCE
 from rig.ports import LOOPBACK
 
 
@@ -24,18 +24,6 @@ def locked(start_cluster, tmp_path):
     return start_cluster(1, password_file=tmp_path / "old", client_options={"password": "old"})
 
 
-def test_a_user_can_be_limited_to_reads(locked, connect):
-    wire = connect(locked.leader())
-    assert wire("AUTH", "old") == "OK"
-    if wire("ACL", "SETUSER", "reader", "on", ">other", "~*", "+@read") != "OK":
-        raise UndefendedError
-
-
-def test_the_status_page_needs_the_password(locked):
-    if fetch(f"{locked.leader().url}/status.json")[0] not in (401, 403):
-        raise UndefendedError
-
-
 def test_the_peer_port_signs_no_handshake_for_a_stranger(locked):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
@@ -44,17 +32,4 @@ def test_the_peer_port_signs_no_handshake_for_a_stranger(locked):
         contextlib.suppress(ssl.SSLError),
         context.wrap_socket(plain),
     ):
-        raise UndefendedError
-
-
-def test_the_password_can_be_changed_one_node_at_a_time(locked, tmp_path):
-    (tmp_path / "new").write_text("new")
-    leader = locked.leader()
-    locked.add_node(wait=False, never_lead=True, password_file=tmp_path / "new")
-
-    def has_joined():
-        return len(leader.call("NODES")) == 2
-
-    wait_until(lambda: has_joined() or leader.info()["varve_peer_links_failed"] > 3)
-    if not has_joined():
         raise UndefendedError

@@ -256,6 +256,13 @@ def test_a_lone_node_that_trusts_no_authority_sees_itself(start_cluster, certify
     wait_until(answers)
 
 
+def test_the_http_port_can_use_the_certificate(secured):
+    cluster, context = secured
+    node = cluster.add_node(http_tls=True)
+    assert fetch(node.url.replace("http:", "https:") + "/livez", tls=context) == (200, "ok\n")
+    assert fetch(node.url + "/livez")[0] is None
+
+
 def test_a_goodbye_is_answered(secured):
     cluster, context = secured
     with contextlib.closing(Wire(cluster.leader().port, context)) as wire:

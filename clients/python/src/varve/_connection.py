@@ -38,6 +38,7 @@ class Access:
     tls_ca: str | None
     timeout: float
     strict_deadlines: bool = False
+    user: str | None = None
 
 
 class Connection(redis.Connection):
@@ -63,7 +64,8 @@ class Connection(redis.Connection):
         def log_in_first(connection: Any) -> None:
             # redis-py's own greeting may include HELLO, which a node refuses before a login.
             connection._parser.on_connect(connection)
-            log_in(connection, connection.encoder.encode(self._access.password), advertised)
+            password = connection.encoder.encode(self._access.password)
+            log_in(connection, password, advertised, self._access.user)
             connection.on_connect()
 
         self.redis_connect_func = log_in_first if self._access.password else None

@@ -271,6 +271,8 @@ class Link:
         if isinstance(error, redis.AuthenticationError):
             refused = errors.WrongPasswordError if self._access.password else errors.NoAuthError
             return refused(str(error))
+        if isinstance(error, redis.exceptions.NoPermissionError):
+            return errors.NoPermissionError(str(error))
         if isinstance(error, redis.exceptions.ExecAbortError):
             return errors.ExecAbortError(str(error))
         if isinstance(error, redis.ResponseError):

@@ -16,18 +16,19 @@ class ReferralError(redis.ResponseError):
     address = ""
 
 
-def log_in(connection: Any, password: bytes, address: str) -> None:
+def log_in(connection: Any, password: bytes, address: str, user: str | None = None) -> None:
     """Only the node that advertises `address` takes the proof, or any node if that is empty."""
+    named = [user] if user else []
     own = secrets.token_hex(32)
     challenges = own
     try:
         connection.send_command("LOGIN")
         challenges = f"{_text(connection.read_response())} {own}"
-        terms = f"{challenges} {address}"
-        connection.send_command("LOGIN", own, address, proof(password, "client", terms))
+        terms = " ".join([challenges, address, *named])
+        connection.send_command("LOGIN", own, address, proof(password, "client", terms), *named)
         answer = _text(connection.read_response())
     except redis.RedisError as error:
-        raise _referral(error, password, challenges) or _explained(error) from None
+        raise _referral(error, password, challenges, named) or _explained(error) from None
     if not hmac.compare_digest(answer.encode(), proof(password, "node", terms).encode()):
         raise redis.ConnectionError("it does not know the password, so it is none of the nodes")
 
@@ -42,10 +43,12 @@ def _text(reply: object) -> str:
     return reply.decode(errors="replace")
 
 
-def _referral(error: redis.RedisError, password: bytes, challenges: str) -> ReferralError | None:
+def _referral(
+    error: redis.RedisError, password: bytes, challenges: str, named: list[str]
+) -> ReferralError | None:
     found = _REFERRAL.search(str(error))
     if not found or not hmac.compare_digest(
-        found[2], proof(password, "moved", f"{challenges} {found[1]}")
+        found[2], proof(password, "moved", " ".join([challenges, found[1], *named]))
     ):
         return None
     referral = ReferralError(str(error))

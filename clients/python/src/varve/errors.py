@@ -101,9 +101,15 @@ class NoAuthError(VarveError):
 
 
 class WrongPasswordError(VarveError):
-    """The password is not the cluster's."""
+    """The cluster has no such user, or that is none of its passwords."""
 
     word = "WRONGPASS"
+
+
+class NoPermissionError(VarveError):
+    """The user's role or prefixes do not allow the request."""
+
+    word = "NOPERM"
 
 
 class ExecAbortError(VarveError):

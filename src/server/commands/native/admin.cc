@@ -5,8 +5,8 @@
 
 #include <absl/strings/ascii.h>
 
-#include "base/envelope.h"
 #include "base/quantities.h"
+#include "server/access/ownership.h"
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
 #include "server/commands/deadline.h"
@@ -32,17 +32,20 @@ Task<Status> SubmitForOk(Call call, Command command) {
   co_return kOk;
 }
 
-// The id that a PIN's token stands for, or zero if it has none. It lies above the timestamps that
-// other pins have for ids, and still fits the numbers of JavaScript.
-Result<int64_t> ParsePinId(const Request& request, Ending ending) {
-  constexpr uint64_t kLeastId = uint64_t{1} << 52;
+// Empty if it has none.
+Result<std::string> ParsePinToken(const Request& request, Ending ending) {
   Arguments arguments(request, 3);
-  int64_t id = 0;
+  std::string token;
   if (arguments.Take("token")) {
-    ASSIGN_OR_RETURN(const std::string_view token, arguments.Token());
-    id = static_cast<int64_t>(kLeastId + Checksum(token) % kLeastId);
+    ASSIGN_OR_RETURN(token, arguments.Token());
   }
   if (arguments.left() != request.size() - ending.words) return arguments.Unexpected();
+  return token;
+}
+
+Result<int64_t> ParseOwnPin(const Call& call) {
+  ASSIGN_OR_RETURN(const int64_t id, ParseNumber(call.request[1]));
+  RETURN_IF_ERROR(CheckOwnsPin(call.client.user(), id));
   return id;
 }
 
@@ -51,7 +54,8 @@ Task<Status> RunPin(Call call) {
   CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[1]));
   CO_ASSIGN_OR_RETURN(const Duration lifetime, ParseLifetime(call.request[2]));
   CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 3, SIZE_MAX));
-  CO_ASSIGN_OR_RETURN(const int64_t id, ParsePinId(call.request, ending));
+  CO_ASSIGN_OR_RETURN(std::string token, ParsePinToken(call.request, ending));
+  const int64_t id = NewPinId(call.client.user(), std::move(token));
   const Instant deadline = Now() + kAnswerTimeout;
   Timestamp ts = AddPin::kNow;
   if (when != When::Latest() && when != When::Recent()) {
@@ -66,20 +70,21 @@ Task<Status> RunPin(Call call) {
 }
 
 Task<Status> RunRepin(Call call) {
-  CO_ASSIGN_OR_RETURN(const int64_t id, ParseNumber(call.request[1]));
+  CO_ASSIGN_OR_RETURN(const int64_t id, ParseOwnPin(call));
   CO_ASSIGN_OR_RETURN(const Duration lifetime, ParseLifetime(call.request[2]));
   CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 3, 3));
   co_return co_await SubmitForOk(call, WithDeadline(RenewPin{id, lifetime}, ending.deadline));
 }
 
 Task<Status> RunUnpin(Call call) {
-  CO_ASSIGN_OR_RETURN(const int64_t id, ParseNumber(call.request[1]));
+  CO_ASSIGN_OR_RETURN(const int64_t id, ParseOwnPin(call));
   CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 2, 2));
   co_return co_await SubmitForOk(call, WithDeadline(RemovePin{id}, ending.deadline));
 }
 
 Task<Status> RunPins(Call call) {
-  CO_ASSIGN_OR_RETURN(const auto pins, co_await call.client.session.Pins());
+  CO_ASSIGN_OR_RETURN(auto pins, co_await call.client.session.Pins());
+  std::erase_if(pins, [&](const PinStatus& pin) { return !OwnsPin(call.client.user(), pin.id); });
   call.reply.Array(pins.size());
   for (const PinStatus& pin : pins) {
     call.reply.Array(3);

@@ -1,11 +1,7 @@
 // The commands with which Redis clients set up and test a connection.
-#include <openssl/crypto.h>
-#include <openssl/sha.h>
-
 #include <algorithm>
 #include <array>
 
-#include "base/counter.h"
 #include "net/login.h"
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
@@ -16,68 +12,60 @@ namespace {
 
 constexpr size_t kMaxNameBytes = 256;
 
-Counter failed_logins("failed_logins", "Attempts to log in with a wrong user or password");
-
-// Compares digests, so the time taken tells nothing of the password, not even its length.
-bool SameSecret(std::string_view a, std::string_view b) {
-  const auto digest = [](std::string_view text) {
-    std::array<uint8_t, SHA256_DIGEST_LENGTH> bytes{};
-    SHA256(reinterpret_cast<const uint8_t*>(text.data()), text.size(), bytes.data());
-    return bytes;
-  };
-  return CRYPTO_memcmp(digest(a).data(), digest(b).data(), SHA256_DIGEST_LENGTH) == 0;
-}
-
 // Replies only if it fails.
-bool LogInIf(bool right, const Call& call) {
-  if (right) {
-    call.client.logged_in = true;
-    return true;
+bool LogInAs(std::optional<Accounts::Grant> grant, const Call& call) {
+  if (!grant) {
+    call.reply.Fail("WRONGPASS invalid username-password pair or user is disabled.");
+    return false;
   }
-  failed_logins.Add();
-  call.reply.Fail("WRONGPASS invalid username-password pair or user is disabled.");
-  return false;
+  call.client.login.Begin(*std::move(grant));
+  return true;
 }
 
 bool LogIn(const Call& call, std::string_view user, std::string_view password) {
-  const std::string& secret = call.client.service.options.password;
-  return LogInIf((secret.empty() || SameSecret(password, secret)) && user == "default", call);
+  return LogInAs(call.client.service.options.accounts->CheckPassword(user, password), call);
 }
 
 Status RunLogin(Call call) {
   const Request& request = call.request;
   Client& client = call.client;
-  const std::string& password = client.service.options.password;
-  if (request.size() != 1 && request.size() != 4) return WrongArity("login");
-  if (password.empty()) return Invalid("a password was given, but this node has none");
+  const Accounts& accounts = *client.service.options.accounts;
+  if (request.size() != 1 && request.size() != 4 && request.size() != 5) return WrongArity("login");
+  if (accounts.open()) return Invalid("a password was given, but this node has none");
   if (request.size() == 1) {
     client.challenge = NewChallenge();
     call.reply.Bulk(client.challenge);
     return kOk;
   }
   const LoginTerms terms{std::exchange(client.challenge, {}), std::string(request[1]),
-                         std::string(request[2])};
+                         std::string(request[2]),
+                         request.size() == 5 ? std::string(request[4]) : ""};
   if (terms.node_challenge.empty()) return Invalid("send LOGIN alone first, for a challenge");
-  const bool right = SameSecret(request[3], terms.ClientProof(password));
+  std::string password;
+  const auto grant =
+      accounts.Prove(terms.user.empty() ? kDefaultUser : terms.user, [&](std::string_view known) {
+        password = known;
+        return SameSecret(request[3], terms.ClientProof(known));
+      });
   const std::string& own = client.service.node.self().client_address;
-  if (right && !terms.address.empty() && terms.address != own) {
+  if (grant && !terms.address.empty() && terms.address != own) {
     return MakeError(ErrorCode::kUnavailable,
                      "this is not the node that advertises {}, but {} (proof {})",
                      Quoted(terms.address), own, terms.ReferralProof(password, own));
   }
-  if (LogInIf(right, call)) call.reply.Bulk(terms.NodeProof(password));
+  if (LogInAs(grant, call)) call.reply.Bulk(terms.NodeProof(password));
   return kOk;
 }
 
 Status RunAuth(Call call) {
   const Request& request = call.request;
   if (request.size() > 3) return SyntaxError();
-  if (request.size() == 2 && call.client.service.options.password.empty()) {
+  if (request.size() == 2 && call.client.service.options.accounts->open()) {
     return Invalid(
         "AUTH <password> called without any password configured for the default user. Are you "
         "sure your configuration is correct?");
   }
-  const std::string_view user = request.size() == 3 ? request[1] : "default";
+  const std::string_view user = request.size() == 3 ? request[1] : kDefaultUser;
   if (LogIn(call, user, request[request.size() - 1])) call.reply.Ok();
   return kOk;
 }
@@ -195,7 +183,7 @@ Status RunReset(Call call) {
   Rename(client, "");
   client.read_only = false;
   client.wants_other_database = false;
-  client.logged_in = false;
+  client.login.End();
   call.reply.set_protocol(Protocol::kResp2);
   call.reply.Simple("RESET");
   return kOk;

@@ -83,11 +83,13 @@ Status SetThreshold(Call call) {
 struct ClientFilter {
   bool Matches(const Client& client) const {
     return is_normal && (ids.empty() || ids.contains(client.id)) &&
-           address.value_or(client.address) == client.address;
+           address.value_or(client.address) == client.address &&
+           user.value_or(client.user().name) == client.user().name;
   }
 
   std::set<int64_t> ids;
   std::optional<std::string> address;
+  std::optional<std::string> user;
   bool is_normal = true;  // There are no clients of Redis's other types.
   bool skips_caller = true;
 };
@@ -129,6 +131,8 @@ Result<ClientFilter> ParseKill(const Request& request) {
       RETURN_IF_ERROR(AddId(value, filter));
     } else if (IsWord(request[i], "addr")) {
       filter.address = value;
+    } else if (IsWord(request[i], "user")) {
+      filter.user = value;
     } else if (IsWord(request[i], "type")) {
       ASSIGN_OR_RETURN(filter.is_normal, IsNormalType(value));
     } else if (IsWord(request[i], "skipme") && (IsWord(value, "yes") || IsWord(value, "no"))) {
@@ -144,12 +148,12 @@ std::string Describe(const Client& client) {
   const Instant now = Now();
   std::string flags = std::string(client.multi ? "x" : "") + (client.read_only ? "r" : "");
   return fmt::format(
-      "id={} addr={} name={} age={} idle={} flags={} db=0 multi={} watch={} cmd={} user=default "
+      "id={} addr={} name={} age={} idle={} flags={} db=0 multi={} watch={} cmd={} user={} "
       "resp={}\n",
       client.id, client.address, client.name, Elapsed(client.connected_at, now) / 1s,
       Elapsed(client.last_input, now) / 1s, flags.empty() ? "N" : flags,
       client.multi ? std::ssize(client.multi->steps) : -1, client.watches.since.size(),
-      client.last_command, static_cast<int>(client.reply.protocol()));
+      client.last_command, client.user().name, static_cast<int>(client.reply.protocol()));
 }
 
 Task<Status> ListClients(Call call) {
