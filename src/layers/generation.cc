@@ -145,6 +145,7 @@ void Generation::AddGroup(Keys& keys, std::span<const RowView> rows) {
       keys.index.Insert(node, hashes[i]);
       new_keys.push_back(node);
     }
+    if (&keys == &spaces_[Space::kRows]) commit_order_.Append(node, added);
   }
   keys.sorted.Insert({new_keys.data(), new_keys.size()});
 }

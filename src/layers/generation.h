@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "layers/arena.h"
+#include "layers/commit_order.h"
 #include "layers/key_index.h"
 #include "layers/key_tree.h"
 #include "layers/space.h"
@@ -63,6 +64,8 @@ class Generation {
   // The cursor never waits, and must not outlive the generation. It may or may not see rows that
   // are added while it lives.
   std::unique_ptr<RowCursor> NewCursor(Space space, const CursorStart& start = {}) const;
+  // The users' rows, which a node adds in the order of their commits.
+  const CommitOrder& commit_order() const { return commit_order_; }
 
  private:
   // The keys of one space: in order for scans, and by hash for everything else.
@@ -79,6 +82,7 @@ class Generation {
   Arena key_arena_;
   Arena row_arena_;
   BySpace<Keys> spaces_ = {{Keys(key_arena_), Keys(key_arena_), Keys(key_arena_)}};
+  CommitOrder commit_order_{row_arena_};
   Timestamp after_ts_;
   Sizes sizes_;
 };

@@ -4,6 +4,7 @@
 #include "base/async.h"
 #include "base/hooks.h"
 #include "base/turn_meter.h"
+#include "layers/course.h"
 #include "layers/gap_walk.h"
 #include "layers/row_collector.h"
 #include "layers/snapshot.h"
@@ -19,51 +20,6 @@ constexpr uint64_t kMaxHistoryBytes = 4 * kMaxValueBytes;
 // With a slow store or a busy thread, a page that went on until full could time out on every try.
 constexpr Duration kLongestPage = 1s;
 constexpr size_t kMostExpectedRows = 16'384;
-
-// A query's range, as the scan meets it.
-class Course {
- public:
-  explicit Course(const RangeQuery& query)
-      : reverse_(query.reverse), from_(query.range.lower), to_(query.range.upper) {
-    NarrowToPrefix(query.range.prefix);
-    if (reverse_) std::swap(from_, to_);
-  }
-
-  CursorStart start() const {
-    if (!from_) return {.reverse = reverse_};
-    return {from_->key, from_->inclusive ? Timestamp::Max() : Timestamp{}, reverse_};
-  }
-
-  std::optional<std::string> stop_key() const {
-    return to_ ? std::optional(to_->key) : std::nullopt;
-  }
-
-  // Where the range ends, as IsPastEdge takes it.
-  std::optional<std::string> edge() const {
-    if (!to_) return std::nullopt;
-    return to_->inclusive == reverse_ ? to_->key : EdgeAfter(to_->key);
-  }
-
-  bool EndsBefore(std::string_view key) const {
-    if (!to_) return false;
-    const int order = key.compare(to_->key);
-    return order == 0 ? !to_->inclusive : (order > 0) != reverse_;
-  }
-
- private:
-  void NarrowToPrefix(std::string prefix) {
-    if (!prefix.empty() && (!from_ || from_->key < prefix)) from_ = Bound{prefix, true};
-    // The first string after all that have the prefix. If it is all 0xFF, there is none.
-    prefix.erase(prefix.find_last_not_of('\xff') + 1);
-    if (prefix.empty()) return;
-    prefix.back() = static_cast<char>(static_cast<uint8_t>(prefix.back()) + 1);
-    if (!to_ || to_->key >= prefix) to_ = Bound{std::move(prefix), false};
-  }
-
-  bool reverse_;
-  std::optional<Bound> from_;
-  std::optional<Bound> to_;
-};
 
 uint64_t Sum(const Run& run, uint64_t TableInfo::* field) {
   uint64_t sum = 0;
@@ -208,7 +164,7 @@ Status Snapshot::Collect(const RowView& row, const RangeQuery& query, RowCollect
 Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   const Storage& storage = view_->checkpoint->storage();
   const Instant began = Now();
-  const Course course(query);
+  const Course course(query.range, query.reverse);
   const size_t expected_rows = std::min(query.limit, kMostExpectedRows);
   std::unique_ptr<ReadAhead> ahead = ReadAhead::After(storage, course.start().key, query.reverse);
   CO_RETURN_IF_ERROR(

@@ -1,14 +1,13 @@
 #include "proposal/evidence.h"
 
 #include <algorithm>
-#include <ranges>
-#include <span>
 #include <vector>
 
 #include "base/async.h"
 #include "base/envelope.h"
 #include "base/hooks.h"
 #include "base/read_budget.h"
+#include "layers/searches.h"
 #include "layers/snapshot.h"
 
 namespace varve {
@@ -21,28 +20,6 @@ KeyState StateOf(const std::optional<Version>& row, OpKind kind) {
   return row ? varve::StateOf(row->view(), kind) : KeyState{};
 }
 
-Task<Done> Finish(Search& search) {
-  co_await search.Finish();
-  co_return kOk;
-}
-
-// Searches memory in groups, and then loads what is missing side by side.
-Task<> FinishAll(std::span<Search> searches) {
-  for (size_t first = 0; first < searches.size(); first += Search::kGroupSize) {
-    Search::Group group;
-    for (Search& search : searches.subspan(first) | std::views::take(Search::kGroupSize)) {
-      group.push_back(&search);
-    }
-    Search::Advance(group);
-  }
-  TaskScope scope;
-  std::vector<Future<Done>> loads;
-  for (Search& search : searches) {
-    if (!search.over()) loads.push_back(Start(scope, Finish(search)));
-  }
-  for (const Future<Done>& load : loads) co_await load;
-}
-
 Task<Status> LookUpMany(const Snapshot& snapshot, const Commit& commit, Evidence& evidence) {
   std::vector<Search> searches;
   searches.reserve(std::min(commit.ops.size(), kLookupsInFlight));
@@ -51,6 +28,7 @@ Task<Status> LookUpMany(const Snapshot& snapshot, const Commit& commit, Evidence
     for (; op != commit.ops.end() && searches.size() < kLookupsInFlight; ++op) {
       if (HasCondition(commit, *op)) searches.push_back(snapshot.NewSearch(op->key));
     }
+    AdvanceAll(searches);
     co_await FinishAll(searches);
     for (Search& search : searches) {
       CO_RETURN_IF_ERROR(search.outcome());
