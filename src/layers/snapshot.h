@@ -8,6 +8,7 @@
 
 #include "base/read_budget.h"
 #include "base/task.h"
+#include "layers/changes.h"
 #include "layers/query.h"
 #include "layers/search.h"
 #include "layers/view.h"
@@ -68,7 +69,14 @@ class Snapshot {
   // the values come to more than 256 MiB.
   Task<Result<std::vector<HistoryEntry>>> History(std::string_view key, size_t limit) const;
 
+  // The first of the View's changes after this snapshot, in whole commits. Its work is bounded, so
+  // the page may be short, or have got nowhere yet. Fails with kInvalid if one commit's values come
+  // to more than 256 MiB.
+  Task<Result<ChangePage>> Changes(const ChangeQuery& query) const;
+
  private:
+  class ChangeValues;
+
   Snapshot(ViewPtr view, Timestamp ts) : view_(std::move(view)), ts_(ts) {}
 
   // Call one before each read of a block that memory lacks, and of any large value.
