@@ -68,6 +68,7 @@ auto Assume(NodeContext& context, Role& role) {
 
 Node::Node(NodeEnvironment environment, Member self, Tuning tuning) {
   environment.storage.progress = &job_progress_;
+  self.keeps_log = environment.seat_log != nullptr;
   shared_ = std::make_unique<NodeShared>(environment, std::move(self), tuning);
 }
 

@@ -31,6 +31,12 @@ struct SequencerTuning {
   Duration overlap_from{};
   // The longest that commits pause while ingest is nearly full. It is well within their deadline.
   Duration longest_pause = 250ms;
+  // While a durable panel confirms batches, records that are not full are this far apart. One goes
+  // sooner if the seats have left a batch unconfirmed for the second time (H3).
+  Duration record_interval = 100ms;
+  Duration seat_patience = 20ms;
+  // The panel is given no batch while more than this is in no confirmed record.
+  size_t unrecorded_bytes = 64 * kMiB;
 };
 
 // The claims on the budget for background work.

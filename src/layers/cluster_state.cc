@@ -76,6 +76,17 @@ Result<uint32_t> ParseDeputies(std::string_view text) {
                    Quoted(text));
 }
 
+Result<Durability> ParseDurability(std::string_view text) {
+  if (text == "store") return Durability::kStore;
+  if (text == "deputies") return Durability::kDeputies;
+  return MakeError(ErrorCode::kInvalid, "durability must be store or deputies, not {}",
+                   Quoted(text));
+}
+
+std::string_view DurabilityOf(const Settings& settings) {
+  return IsDurable(settings) ? "deputies" : "store";
+}
+
 bool IsSound(Timestamp ts) {
   constexpr int64_t kFarthest = int64_t{1} << 59;  // Some 18,000 years from 1970.
   return ts.value > -kFarthest && ts.value < kFarthest;

@@ -17,6 +17,14 @@
 
 namespace varve {
 
+// Where a write is before it is acknowledged.
+enum class Durability : uint8_t {
+  kStore,
+  // Synced on the disks of the leader and of every deputy, or else in the store.
+  kDeputies,
+  kLast = kDeputies,
+};
+
 struct Settings {
   Duration retention = 10min;
   Duration checkpoint_interval = 30s;
@@ -26,7 +34,15 @@ struct Settings {
   // `varve init` gives a cluster some on S3, and none in a directory (journal/seats.md).
   uint32_t deputies = 0;
   OptionalFields optional_fields;
+  // Unset means kStore. With kDeputies a commit takes about 2 ms in place of three requests to the
+  // store, and outlasts a stall of it. It is off because the loss of all the panel's disks then
+  // loses the last writes. Turn it on where the store is far away (journal/durable-panel.md).
+  std::optional<Durability> durability;
 };
+
+inline bool IsDurable(const Settings& settings) {
+  return settings.durability == Durability::kDeputies;
+}
 
 inline constexpr Duration kLongestLease = 1min;
 
@@ -46,9 +62,12 @@ inline constexpr std::array<SettingSpec, 3> kSettingSpecs = {{
 
 // Fails with kInvalid for an unknown name or a value out of range.
 Status ChangeSetting(Settings& settings, std::string_view name, Duration value);
-// The one setting that is not a duration.
+// The settings that are not durations.
 inline constexpr std::string_view kDeputiesSetting = "deputies";
 Result<uint32_t> ParseDeputies(std::string_view text);
+inline constexpr std::string_view kDurabilitySetting = "durability";
+Result<Durability> ParseDurability(std::string_view text);
+std::string_view DurabilityOf(const Settings& settings);
 
 struct Pin {
   int64_t id = 0;

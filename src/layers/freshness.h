@@ -6,7 +6,8 @@
 
 namespace varve {
 
-// Every write that was acknowledged before `moment` is at or below `slot`.
+// Every write that was acknowledged before `moment` is at or below `slot`, or else in a batch up to
+// `ts` that a panel has confirmed.
 struct Proof {
   enum class Source : uint8_t {
     kLeader,      // It found its gate open, or held a lease.
@@ -19,6 +20,7 @@ struct Proof {
   Instant moment;
   Slot slot;
   Timestamp store_date;  // As the store gave it after `moment`. A reply has none.
+  Timestamp ts;
 };
 
 // How far a View can be trusted to be current, on this process's monotonic clock. A read may use

@@ -16,18 +16,32 @@ bool HasSeat(const Panel& panel, ProcessId process) {
 
 }  // namespace
 
+void Deputation::Appoint(std::vector<Panel::Seat> seats, bool durable) {
+  wanted_ = std::move(seats);
+  wants_durable_ = durable;
+}
+
 void Deputation::OnDismissed(PanelId id) { dismissed_ |= id == newest_; }
+
+void Deputation::OnBroken(PanelId id) { broken_ |= id == newest_; }
+
+bool Deputation::WantsChange() const {
+  if (!named_) return !wanted_.empty();
+  return named_->seats != wanted_ || named_->durable != wants_durable_ || dismissed_ || broken_;
+}
 
 const std::optional<Panel>& Deputation::OnSend(Slot slot, bool last) {
   if (last) wanted_.clear();
-  if (wanted_.empty()) {
-    named_.reset();
-  } else if (!named_ || named_->seats != wanted_ || dismissed_) {
-    ++newest_.serial;
-    named_ = Panel{.id = newest_, .seats = wanted_, .lapses_after = kLongestVouching};
-    named_from_ = slot;
-    dismissed_ = false;
-  }
+  draining_ =
+      WantsChange() && slot < entrusted_ && !PLANTED_BUG("panel_changed_before_its_batches");
+  if (draining_ || !WantsChange()) return named_;
+  named_.reset();
+  if (wanted_.empty()) return named_;
+  ++newest_.serial;
+  named_ = Panel{
+      .id = newest_, .seats = wanted_, .lapses_after = kLongestVouching, .durable = wants_durable_};
+  named_from_ = slot;
+  dismissed_ = broken_ = false;
   return named_;
 }
 
@@ -36,6 +50,13 @@ void Deputation::OnConfirmed(Slot slot) { confirmed_ = slot; }
 const Panel* Deputation::sitting() const {
   const bool confirmed = confirmed_ >= named_from_ || PLANTED_BUG("panel_sits_unconfirmed");
   return named_ && confirmed && !dismissed_ ? &*named_ : nullptr;
+}
+
+std::optional<PanelId> Deputation::Entrust(Slot slot) {
+  const Panel* const panel = sitting();
+  if (panel == nullptr || !panel->durable || broken_ || draining_) return std::nullopt;
+  entrusted_ = std::max(entrusted_, slot);
+  return panel->id;
 }
 
 bool Deputation::Names(ProcessId process) const { return named_ && HasSeat(*named_, process); }

@@ -25,9 +25,12 @@ class Deputation {
   explicit Deputation(int64_t epoch) : newest_{epoch, 0} {}
 
   // Has the next record name these, or nobody if there are none.
-  void Appoint(std::vector<Panel::Seat> seats) { wanted_ = std::move(seats); }
+  void Appoint(std::vector<Panel::Seat> seats, bool durable = false);
   // This panel has been refused. If it is still wanted, the next record names it anew.
   void OnDismissed(PanelId id);
+  // A seat of this panel lacks a batch, so it can hold no more. It still vouches until it has been
+  // named anew.
+  void OnBroken(PanelId id);
 
   // What the record that is about to be sent names. A leader's `last` names nobody.
   const std::optional<Panel>& OnSend(Slot slot, bool last);
@@ -35,18 +38,28 @@ class Deputation {
 
   // The panel that may be asked now, if any.
   const Panel* sitting() const;
+  // The durable panel that may be given the batches up to this slot now, if any. Every record
+  // before that slot will name it, since a candidate looks for them only on the last record's panel
+  // (H4).
+  std::optional<PanelId> Entrust(Slot slot);
   // Whether the last record sent names a panel that has been refused.
   bool dismissed() const { return named_ && dismissed_; }
   // Whether the last record sent gives this process a seat.
   bool Names(ProcessId process) const;
 
  private:
+  bool WantsChange() const;
+
   PanelId newest_;
   std::vector<Panel::Seat> wanted_;
+  bool wants_durable_ = false;
   std::optional<Panel> named_;
   Slot named_from_;
   Slot confirmed_;
   bool dismissed_ = false;
+  bool broken_ = false;
+  Slot entrusted_;
+  bool draining_ = false;  // It gets no more, so that a record can soon name another.
 };
 
 // What one process has promised. It needs no disk, since no later process takes its seats (D3).

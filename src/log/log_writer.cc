@@ -57,26 +57,63 @@ std::optional<Instant> LogWriter::oldest_attempt() const {
   return unconfirmed_.front().confirmation.began;
 }
 
-void LogWriter::Append(const Bytes& batch, Duration lease, size_t state_bytes) {
-  Split(batch, lease, state_bytes);
+std::vector<SeatEntry> LogWriter::Add(const Bytes& batch, Duration lease, size_t state_bytes) {
+  std::vector<SeatEntry> entries = Split(batch, lease, state_bytes);
+  SendWaiting();
+  return entries;
+}
+
+void LogWriter::Flush() {
+  CloseRecord();
   SendWaiting();
 }
 
-void LogWriter::HandOver(const Bytes& batch, Successor successor, size_t state_bytes) {
-  Split(batch, 0s, state_bytes);
+std::optional<Slot> LogWriter::open_slot() const {
+  return open_.empty() ? std::nullopt : std::optional(next_.slot + std::ssize(waiting_));
+}
+
+void LogWriter::Append(const Bytes& batch, Duration lease, size_t state_bytes) {
+  Split(batch, lease, state_bytes);
+  Flush();
+}
+
+std::vector<SeatEntry> LogWriter::HandOver(const Bytes& batch, Successor successor,
+                                           size_t state_bytes) {
+  std::vector<SeatEntry> entries = Split(batch, 0s, state_bytes);
+  CloseRecord();
   successor.time_needed = std::min(successor.time_needed, kLongestLease);
   waiting_.back().handover = std::move(successor);
   SendWaiting();
+  return entries;
 }
 
-void LogWriter::Split(const Bytes& batch, Duration lease, size_t state_bytes) {
+std::vector<SeatEntry> LogWriter::Split(const Bytes& batch, Duration lease, size_t state_bytes) {
+  if (open_bytes_ + batch.size() > options_.record_bytes + state_bytes) CloseRecord();
+  open_lease_ = lease;
+  open_after_ = confirmed_;
+  std::vector<SeatEntry> entries;
   for (size_t offset = 0; offset < batch.size();) {
     const Bytes part = batch.Slice(offset, options_.record_bytes + (offset == 0 ? state_bytes : 0));
     offset += part.size();
     const bool last = offset == batch.size();
-    if (!last) REACHED("log.batch_split");
-    waiting_.push_back({.lease = lease, .body = BatchPart{part, last}});
+    entries.push_back(
+        {next_.slot + std::ssize(waiting_), static_cast<uint32_t>(open_.size()), {part, last}});
+    open_.push_back({part, last});
+    open_bytes_ += part.size();
+    if (last) break;
+    REACHED("log.batch_split");
+    CloseRecord();
   }
+  return entries;
+}
+
+void LogWriter::CloseRecord() {
+  if (open_.empty()) return;
+  waiting_.push_back(RecordOf({}, open_));
+  waiting_.back().lease = open_lease_;
+  if (open_.back().last) waiting_.back().closed_after = open_after_;
+  open_.clear();
+  open_bytes_ = 0;
 }
 
 // As many may be waiting for their looks as are in flight.
@@ -94,6 +131,7 @@ void LogWriter::SendWaiting() {
     if (options_.name_panel) {
       record.panel = options_.name_panel(next_.slot, record.handover.has_value());
     }
+    if (!record.panel || !record.panel->durable) record.closed_after.reset();
     next_ = record.next();
 
     const Instant now = Now();

@@ -4,10 +4,12 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/task.h"
 #include "log/marks.h"
 #include "log/record.h"
+#include "log/seat_entry.h"
 #include "log/store_pace.h"
 #include "store/store.h"
 
@@ -61,12 +63,19 @@ class LogWriter {
 
   const StorePace& pace() const { return pace_; }
 
-  // Sends an encoded batch, whose records each state this lease. The first is larger by the bytes
-  // of the cluster's state. A late batch changes the state, so if the state took records of its
-  // own, it could make every batch late.
+  // Puts an encoded batch in the open record, or in the next ones if it does not fit there, and
+  // gives its pieces. Each record states this lease. The first is larger by the bytes of the
+  // cluster's state. A late batch changes the state, so if the state took records of its own, it
+  // could make every batch late.
+  std::vector<SeatEntry> Add(const Bytes& batch, Duration lease, size_t state_bytes = 0);
+  // Sends the open record, if it holds anything.
+  void Flush();
+  // The slot of the open record, unless that is empty.
+  std::optional<Slot> open_slot() const;
+  // Sends the batch at once.
   void Append(const Bytes& batch, Duration lease, size_t state_bytes = 0);
   // Sends the epoch's last batch. The caller has already stopped relying on its lease (F2).
-  void HandOver(const Bytes& batch, Successor successor, size_t state_bytes = 0);
+  std::vector<SeatEntry> HandOver(const Bytes& batch, Successor successor, size_t state_bytes = 0);
 
  private:
   struct Attempt {
@@ -81,7 +90,8 @@ class LogWriter {
     Promise<Status> looked;  // For that create. Any look that follows it and the mark may set it.
   };
 
-  void Split(const Bytes& batch, Duration lease, size_t state_bytes);
+  std::vector<SeatEntry> Split(const Bytes& batch, Duration lease, size_t state_bytes);
+  void CloseRecord();
   bool MaySend() const;
   void SendWaiting();
   void PassOnStored();
@@ -105,7 +115,12 @@ class LogWriter {
   StorePace pace_;
   Instant heard_at_ = kLongAgo;  // When a create last succeeded.
   bool deposed_ = false;
-  std::deque<Record> waiting_;
+  std::vector<BatchPart> open_;
+  size_t open_bytes_ = 0;
+  // As of its last batch.
+  Duration open_lease_{};
+  Slot open_after_;
+  std::deque<Record> waiting_;  // Closed, and not yet sent.
   std::deque<Attempt> unconfirmed_;
   size_t stored_ = 0;  // So many of those, from the first on, are durable.
   std::optional<Marks> marks_;

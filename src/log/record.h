@@ -85,6 +85,10 @@ struct Record {
   // If the part is several pieces end to end, the size of each but the last. Each of those ends a
   // batch (H1).
   std::vector<uint32_t> piece_bytes;
+  // If it names a durable panel and ends a batch: the writer had confirmed this slot when it closed
+  // that batch. So no later record holds a write that was acknowledged before that slot landed
+  // (H5).
+  std::optional<Slot> closed_after;
 
   const EpochStart* start() const { return std::get_if<EpochStart>(&body); }
   size_t bytes() const;

@@ -36,6 +36,11 @@ struct Tail {
     handover = record.handover;
   }
 
+  // The leader of this number's epoch has confirmed a batch by its panel.
+  void OnHeldBatch(int64_t number, Instant now) {
+    if (number == last_claim) moved_at = confirmed_at = now;
+  }
+
   // The number may fall, if a power cut has taken a claim that was never synced.
   void OnLastClaim(int64_t number, Instant now) {
     if (number > last_claim) moved_at = now;
@@ -47,7 +52,7 @@ struct Tail {
   // Whether the last writer has neither handed over nor been deposed.
   bool has_leader() const { return campaigns() == 0 && last_writer > 0 && !handover; }
 
-  // When a record, claim or start was last seen for the first time.
+  // When a record, held batch, claim or start was last seen for the first time.
   Instant moved_at = kLongAgo;
   // When a record was last found to be confirmed, which takes a writer that has outlived it.
   Instant confirmed_at = kLongAgo;

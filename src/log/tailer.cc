@@ -75,16 +75,31 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
   unconfirmed_.clear();
   starts_.clear();
   absences_.clear();
+  incomplete_.clear();
   behind_.reset();
   failure_.reset();
+}
+
+void Tailer::NotePush() {
+  const Instant now = Now();
+  const Duration gap = std::min(Elapsed(pushes_.last_at, now), kLongestPushGap);
+  pushes_ = {now, pushes_.usual_gap + (gap - pushes_.usual_gap) / 8};
+}
+
+void Tailer::NoteHeldBatch(Epoch epoch) {
+  if (epoch != epoch_) return;
+  NotePush();
+  tail_.OnHeldBatch(epoch.number, Now());
+}
+
+bool Tailer::may_lack_held_batches() const {
+  return last_panel() && last_panel()->durable && !PLANTED_BUG("end_of_log_proves_held_tail");
 }
 
 void Tailer::Offer(Record record, size_t spare_bytes) {
   // Its slot says nothing about this epoch's records, some of which may lie beyond its seal.
   if (record.position.epoch != epoch_) return;
-  const Instant now = Now();
-  const Duration gap = std::min(Elapsed(pushes_.last_at, now), kLongestPushGap);
-  pushes_ = {now, pushes_.usual_gap + (gap - pushes_.usual_gap) / 8};
+  NotePush();
 
   const Slot slot = record.position.slot;
   // Only a store that has lost a claim can show a start that leaves this record out.
@@ -327,7 +342,7 @@ Task<Result<Tailer::Found>> Tailer::OnMissing(Instant asked_at, Extent reached_t
   }
   if (missing.slot > root.cut_slot && tail_is_proved_) {
     if (!absences_.empty() && absences_.back().slot == missing.slot) absences_.pop_back();
-    absences_.push_back({missing.slot, asked_at});
+    absences_.push_back({missing.slot, asked_at, may_lack_held_batches()});
   }
   co_return has_gap() ? Found::kMore : Found::kTail;
 }
@@ -495,6 +510,14 @@ void Tailer::EnterStartedEpochs() {
   Append(std::move(start));
 }
 
+void Tailer::Complete(const Record& delivered) {
+  if (!delivered.panel || !delivered.panel->durable) incomplete_.clear();
+  for (; !incomplete_.empty() && incomplete_.front().slot <= delivered.closed_after;
+       incomplete_.pop_front()) {
+    complete_at_ = std::max(complete_at_, incomplete_.front().at);
+  }
+}
+
 void Tailer::Deliver() {
   // The rest waits for the next call, so that the caller can see to its links and its memory.
   for (size_t bytes = 0;
@@ -515,6 +538,7 @@ void Tailer::Deliver() {
     tail_.confirmed_at = Now();
     delivered_panel_ = record.panel;
     delivered_latches_ = record.latches;
+    Complete(record);
     unconfirmed_.pop_front();
   }
   // An absence counts only once its slot has been filled: a log that stands still may have no
@@ -524,6 +548,11 @@ void Tailer::Deliver() {
   while (!absences_.empty() && absences_.front().slot < next_.slot &&
          absences_.front().slot <= undelivered) {
     fresh_at_ = absences_.front().at;
+    if (absences_.front().may_lack_held) {
+      incomplete_.push_back(absences_.front());
+    } else {
+      complete_at_ = fresh_at_;
+    }
     absences_.pop_front();
   }
 }

@@ -57,6 +57,10 @@ class Tailer {
   // Takes a record that a leader has confirmed. `spare_bytes` more may be kept ahead of a gap.
   void Offer(Record record, size_t spare_bytes = 0);
 
+  // The leader of this epoch has pushed a batch that its panel confirmed. That counts as the log
+  // moving, though the store may show nothing of it for long.
+  void NoteHeldBatch(Epoch epoch);
+
   // Reads some records from the store. Fails with kCorrupt if one is damaged or has been lost.
   Task<Result<Found>> Poll();
 
@@ -103,14 +107,19 @@ class Tailer {
   bool next_is_unmarked() const { return unmarked_ == next_; }
   // Whether the store will not say what is in the next slot, and only its mark ends the log there.
   bool next_is_unreadable() const { return unreadable_ == next_; }
-  // Everything acknowledged before this has been delivered, by the store's evidence alone (F4).
+  // Whether seats may have confirmed batches beyond the last record that has been read (H5).
+  bool may_lack_held_batches() const;
+  // Every record that was confirmed before this has been delivered, by the store's evidence alone.
   Instant fresh_at() const { return fresh_at_; }
+  // The same, and so has every batch that a panel had confirmed by then (F4, H5).
+  Instant complete_at() const { return complete_at_; }
 
  private:
   // A slot that was still unwritten at some moment.
   struct Absence {
     Slot slot;
     Instant at;
+    bool may_lack_held = false;
   };
 
   // How many confirmed records were still unread at some moment.
@@ -132,6 +141,7 @@ class Tailer {
   std::optional<Latches> named_latches() const {
     return unconfirmed_.empty() ? delivered_latches_ : unconfirmed_.back().record.latches;
   }
+  void NotePush();
   bool LosesGround();
   Record TakeFirstAhead();
   Extent reached() const;
@@ -156,6 +166,7 @@ class Tailer {
   void EnterStartedEpochs();
   void Append(Record record);
   void Deliver();
+  void Complete(const Record& delivered);
 
   Store& store_;
   ClusterId cluster_;
@@ -182,6 +193,8 @@ class Tailer {
   int64_t read_ahead_ = 1;
   std::optional<Behind> behind_;
   std::deque<Absence> absences_;
+  // Those that have been filled, and prove nothing until a batch follows that was closed later.
+  std::deque<Absence> incomplete_;
   bool tail_is_proved_ = false;
   // What was last found of the next slot's mark, and of its record.
   std::optional<LogPosition> unmarked_;
@@ -189,6 +202,7 @@ class Tailer {
   LogPosition locked_;
   Instant locked_until_ = kLongAgo;
   Instant fresh_at_ = kLongAgo;
+  Instant complete_at_ = kLongAgo;
   std::optional<Error> failure_;
 };
 

@@ -138,6 +138,8 @@ Result<Settings> Changed(Settings settings, const Configure& configure) {
   if (configure.deputies) {
     ASSIGN_OR_RETURN(settings.deputies, ParseDeputies(std::to_string(*configure.deputies)));
   }
+  if (configure.durability == Durability::kDeputies) settings.durability = Durability::kDeputies;
+  if (configure.durability == Durability::kStore) settings.durability.reset();
   return settings;
 }
 

@@ -126,6 +126,7 @@ struct Configure {
   OptionalFields optional_fields;
   NotAfter not_after;
   DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
+  std::optional<Durability> durability;
 };
 
 struct CutNow {

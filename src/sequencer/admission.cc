@@ -25,7 +25,7 @@ Admission::Admission(Store& store, const ViewCell& views, size_t limit_bytes, Ha
       by_store_({[this] { return AskStore(); }, [this] { return !empty(); }, handlers_.on_ready}),
       by_deputies_({handlers_.ask_deputies, [this] { return !empty(); }, handlers_.on_ready}) {}
 
-void Admission::Add(Proposal proposal, Witness witness) {
+void Admission::Add(Proposal proposal, Witness witness, bool stands_aside) {
   if (bytes_ >= limit_bytes_) {
     REACHED("admission.full");
     handlers_.refuse(
@@ -34,7 +34,20 @@ void Admission::Add(Proposal proposal, Witness witness) {
          "the leader's queue of writes is full; nothing was applied. Send it again later"});
     return;
   }
-  Enter(queue_, std::move(proposal), witness);
+  const Connection connection(proposal.id.origin, proposal.session);
+  stands_aside |= standing_aside_.contains(connection) && !PLANTED_BUG("write_overtakes_not_after");
+  if (stands_aside) ++standing_aside_[connection];
+  Enter(stands_aside ? aside_ : queue_, std::move(proposal), witness);
+}
+
+void Admission::Rejoin(ClusterTime now) {
+  for (; !aside_.empty(); aside_.pop_front()) {
+    Entry& first = aside_.front();
+    if (!first.is_dated() && first.proposal.steady_deadline >= now.steady()) return;
+    const auto count = standing_aside_.find({first.proposal.id.origin, first.proposal.session});
+    if (--count->second == 0) standing_aside_.erase(count);
+    queue_.push_back(std::move(first));
+  }
 }
 
 void Admission::AddUndated(Proposal proposal, Witness witness) {
@@ -82,6 +95,7 @@ std::optional<Admission::Arrival> Admission::Next(const View& view, ClusterTime 
 }
 
 void Admission::Expire(ClusterTime now) {
+  Rejoin(now);
   while (!queue_.empty() && queue_.front().proposal.steady_deadline < now.steady()) {
     REACHED("admission.deadline_passed");
     handlers_.refuse(

@@ -38,8 +38,9 @@ class Admission {
 
   Admission(Store& store, const ViewCell& views, size_t limit_bytes, Handlers handlers);
 
-  // The commit, and those behind it, wait for the witness.
-  void Add(Proposal proposal, Witness witness);
+  // The commit waits for the witness. So do all behind it, or only its own connection's if it
+  // `stands_aside`.
+  void Add(Proposal proposal, Witness witness, bool stands_aside = false);
   // For a command other than a commit. It waits for the witness, but behind no commit.
   void AddUndated(Proposal proposal, Witness witness);
   // The next of those that has its date, or has run out of time.
@@ -51,7 +52,7 @@ class Admission {
   // Refuses the commits at the front whose deadline has passed (W4).
   void Expire(ClusterTime now);
 
-  bool empty() const { return queue_.empty() && undated_.empty(); }
+  bool empty() const { return queue_.empty() && aside_.empty() && undated_.empty(); }
   // Whether any command here has a NOTAFTER, in whichever queue.
   bool holds_not_after() const { return not_afters_ > 0; }
 
@@ -66,6 +67,8 @@ class Admission {
   };
 
   void Enter(std::deque<Entry>& queue, Proposal proposal, Witness witness);
+  // Moves to the queue those that stood aside, and have their date or have run out of time.
+  void Rejoin(ClusterTime now);
   // Gives the commits back when the first one's deadline has passed, at `overdue_at`, even if some
   // still lack evidence. Its refusal must reach its origin in time (W4).
   Task<> LookAgain(Connection connection, Instant overdue_at);
@@ -85,6 +88,10 @@ class Admission {
   std::deque<Entry> queue_;
   // Commits set aside for a lookup. They come before any of the same connection in `queue_`.
   std::map<Connection, std::deque<Entry>> parked_;
+  // Commits that stand aside, and the later ones of their connections, with how many each has. They
+  // come after any of the same connection in `queue_`.
+  std::deque<Entry> aside_;
+  std::map<Connection, size_t> standing_aside_;
   std::deque<Entry> undated_;
   TimeCheck by_store_;
   TimeCheck by_deputies_;

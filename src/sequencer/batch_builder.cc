@@ -31,10 +31,11 @@ bool BatchBuilder::UnconfirmedChangesRows() const {
 
 Instant BatchBuilder::SealTime(const Pace& pace) const {
   if (open_bytes_ >= window_.batch_bytes()) return kLongAgo;
-  const bool idle = pace.records_in_flight == 0;
+  const bool idle = pace.held ? in_flight_.empty() : pace.records_in_flight == 0;
+  const Duration create_time = pace.held ? 0s : create_time_;
   // Spread the creates in flight evenly, so that a write never waits long for the next one.
-  const Duration share = std::max(create_time_ / tuning_.sequencer.overlapping_creates,
-                                  std::min(create_time_, tuning_.sequencer.overlap_from));
+  const Duration share = std::max(create_time / tuning_.sequencer.overlapping_creates,
+                                  std::min(create_time, tuning_.sequencer.overlap_from));
   if ((!open_.verdicts.empty() && !pace.sparing) || open_.checkpoint || wanted_ || pace.has_news) {
     const int64_t few = tuning_.sequencer.nodes_per_spacing;
     const int64_t nodes = std::clamp(pace.nodes, few, few * tuning_.sequencer.most_spacings);
@@ -49,22 +50,20 @@ Bytes BatchBuilder::Seal(Instant began, Instant closed_at) {
   sealed_at_ = began;
   wanted_ = false;
   Bytes encoded = Encode(open_);
-  in_flight_.push_back(
-      {std::exchange(open_, {}), closed_at, window_.OnSent(std::exchange(open_bytes_, 0))});
+  in_flight_.push_back({std::exchange(open_, {}), closed_at,
+                        window_.OnSent(std::exchange(open_bytes_, 0)), encoded.size()});
   in_flight_bytes_ += encoded.size();
   return encoded;
 }
 
-void BatchBuilder::OnStored(const BatchPart& part, Instant began, Instant now) {
-  create_time_ += (Elapsed(began, now) - create_time_) / 8;
-  if (!part.last) return;
-  const Sent& sent = in_flight_[stored_++];
-  window_.OnStored(sent.flight, Elapsed(sent.closed_at, now));
+void BatchBuilder::OnDurable(Timestamp closed, Instant now) {
+  for (; stored_ < in_flight_.size() && in_flight_[stored_].batch.closed.ts <= closed; ++stored_) {
+    window_.OnStored(in_flight_[stored_].flight, Elapsed(in_flight_[stored_].closed_at, now));
+  }
 }
 
-void BatchBuilder::OnConfirmed(const BatchPart& part) {
-  in_flight_bytes_ -= part.bytes.size();
-  if (!part.last) return;
+void BatchBuilder::OnConfirmed() {
+  in_flight_bytes_ -= in_flight_.front().encoded_bytes;
   --stored_;
   in_flight_.pop_front();
 }

@@ -16,6 +16,7 @@ class BatchBuilder {
     Batch batch;
     Instant closed_at;
     FlightWindow::Flight flight;
+    size_t encoded_bytes = 0;
   };
 
   // What the time of the next seal depends on, beside the batches themselves.
@@ -23,6 +24,8 @@ class BatchBuilder {
     Duration heartbeat{};
     int64_t nodes = 1;
     size_t records_in_flight = 0;
+    // A panel confirms batches, so they are not spaced by the store's creates.
+    bool held = false;
     // The log has little room, so verdicts wait for the next heartbeat.
     bool sparing = false;
     // The state has a change that should not wait for a heartbeat.
@@ -55,9 +58,12 @@ class BatchBuilder {
 
   // The sealed batches that are not yet confirmed, oldest first.
   const std::deque<Sent>& in_flight() const { return in_flight_; }
-  // Call each for every record, in order, with its part of a batch. Its create `began` then.
-  void OnStored(const BatchPart& part, Instant began, Instant now);
-  void OnConfirmed(const BatchPart& part);
+  // A record's create took this long.
+  void OnCreated(Duration took) { create_time_ += (took - create_time_) / 8; }
+  // The batches that were closed up to then are in the store, or on the panel's disks.
+  void OnDurable(Timestamp closed, Instant now);
+  // Forgets the oldest batch, which is durable.
+  void OnConfirmed();
 
  private:
   const Tuning& tuning_;
@@ -67,7 +73,7 @@ class BatchBuilder {
   bool wanted_ = false;
   Instant sealed_at_ = kLongAgo;
   std::deque<Sent> in_flight_;
-  size_t stored_ = 0;  // So many of those, from the first on, are in the store.
+  size_t stored_ = 0;  // So many of those, from the first on, are durable.
   size_t in_flight_bytes_ = 0;
   Duration create_time_{};  // A moving average.
 };

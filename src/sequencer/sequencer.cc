@@ -17,6 +17,7 @@ namespace {
 
 Counter commits("commits", "Commands that this node has accepted as leader");
 Counter refusals("refusals", "Commands that this node has refused as leader");
+Counter held_batches("held_batches", "Batches that this node has confirmed by its panel's disks");
 
 // A leader whose log has stalled for this long beyond its lease steps down.
 constexpr Duration kStallPatience = 5s;
@@ -44,6 +45,10 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
              [this](const Verdict& verdict) { return reserve_.Admit(verdict); }),
       throttle_(tuning),
       batches_(tuning, pace.least()),
+      tail_(tuning.sequencer, first.slot - 1, views.Load()->applied_ts(),
+            {.entrust = handlers_.entrust,
+             .hold = handlers_.hold,
+             .on_held = [this] { ConfirmHeld(); }}),
       admission_(
           *storage.store, views, tuning.queue_bytes,
           {.refuse = [this](WriteId id,
@@ -60,11 +65,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
            .background = &background,
            .look_at_gate = handlers_.look_at_gate,
            .name_panel = handlers_.name_panel,
-           .on_stored =
-               [this](const Confirmation& stored) {
-                 batches_.OnStored(std::get<BatchPart>(stored.record.body), stored.began, Now());
-                 Wake();
-               },
+           .on_stored = [this](const Confirmation& stored) { OnStored(stored); },
            .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
            .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
            .on_deposed = [this](const Error& why) { OnDeposed(why); }}),
@@ -92,6 +93,7 @@ Task<std::string> Sequencer::Run() {
     const Instant admit_time = Admit();
     handlers_.on_not_afters_wait(admission_.holds_not_after());
     const Instant seal_time = SealTime();
+    const Instant record_time = RecordTime();
     // A slow store may take 1 s over each request.
     const Duration patience =
         state_.settings.lease + kStallPatience + (StorePace::RequestsInACreate(store_) - 1) * 2s;
@@ -105,8 +107,10 @@ Task<std::string> Sequencer::Run() {
     }
     if (Now() >= seal_time) {
       Seal();
+    } else if (Now() >= record_time) {
+      SendRecord();
     } else {
-      co_await wake_.WaitUntil(std::min({admit_time, seal_time, give_up_time}));
+      co_await wake_.WaitUntil(std::min({admit_time, seal_time, record_time, give_up_time}));
     }
   }
   co_return *ending_;
@@ -145,7 +149,9 @@ void Sequencer::Propose(Proposal proposal) {
   const Admission::Witness witness = WitnessFor(deadline);
   // Only commits are queued, so that a pin can be renewed while ingest is full.
   if (std::holds_alternative<Commit>(proposal.command)) {
-    admission_.Add(std::move(proposal), witness);
+    // Commits that a panel confirms must not wait for the store behind this one.
+    const bool stands_aside = witness == Admission::Witness::kStore && IsHeld();
+    admission_.Add(std::move(proposal), witness, stands_aside);
   } else if (witness != Admission::Witness::kNone) {
     admission_.AddUndated(std::move(proposal), witness);
   } else {
@@ -219,7 +225,7 @@ Instant Sequencer::Admit() {
     REACHED("sequencer.ingest_full");
     return Instant::max();
   }
-  reserve_.SetUnapplied(batches_.unconfirmed_bytes());
+  reserve_.SetUnapplied(UnrecordedBytes());
   if (!reserve_.Covers()) return Instant::max();
   if (Now() < throttle_.open_at()) return throttle_.open_at();
   const size_t bytes_before = batches_.open_bytes();
@@ -279,8 +285,32 @@ void Sequencer::AddVerdict(Verdict verdict) {
 // Only a later batch can say when a write took effect, so the last one waits for them all (F9).
 bool Sequencer::IsHandoverDue() const { return successor_ && !batches_.UnconfirmedChangesRows(); }
 
+// A full store paces commits by the room that their records take. And a node that has applied only
+// an epoch's start takes no batch ahead of its record.
+bool Sequencer::UsesPanel() const {
+  return IsDurable(state_.settings) && !reserve_.full() && !sealed_last_ &&
+         confirmed_.second != kLongAgo;
+}
+
+Instant Sequencer::RecordTime() const {
+  const std::optional<Slot> open = writer_.open_slot();
+  if (!open || !writer_.HasRoom(state_.settings.lease)) return Instant::max();
+  if (!IsHeld()) return kLongAgo;
+  const SequencerTuning& tuning = tuning_.sequencer;
+  const Instant due =
+      record_sent_at_ + std::min(tuning.record_interval, Heartbeat(state_.settings.lease));
+  const std::optional<Instant> waiting_since = tail_.WaitingSince(*open - 1);
+  return waiting_since ? std::min(due, *waiting_since + tuning.seat_patience) : due;
+}
+
+void Sequencer::SendRecord() {
+  record_sent_at_ = Now();
+  writer_.Flush();
+}
+
 Instant Sequencer::SealTime() const {
-  if (sealed_last_ || !writer_.HasRoom(state_.settings.lease)) return Instant::max();
+  const bool held = IsHeld();
+  if (sealed_last_ || !(held || writer_.HasRoom(state_.settings.lease))) return Instant::max();
   if (IsHandoverDue()) return kLongAgo;
   // In a full store, a log that has nearly used its share grows no faster than it must. What
   // changes no row is held back sooner, or a busy client would cost a root every few seconds.
@@ -289,6 +319,7 @@ Instant Sequencer::SealTime() const {
   return batches_.SealTime({.heartbeat = Heartbeat(state_.settings.lease),
                             .nodes = clock_.nodes(),
                             .records_in_flight = writer_.in_flight(),
+                            .held = held,
                             .sparing = sparing,
                             .has_news = reserve_.full() != state_.store_full,
                             .wanted_by = cuts_.due_at()});
@@ -317,21 +348,30 @@ void Sequencer::Seal() {
   }
 
   if (batch.state && PLANTED_BUG("seals_unsound_state")) batch.state->timeline.spans.clear();
-  const auto& in_flight = batches_.in_flight();
-  const Timestamp closed_before =
-      in_flight.empty() ? views_.Load()->applied_ts() : in_flight.back().batch.closed.ts;
+  const Timestamp closed_before = tail_.sealed_ts();
+  const bool may_precede_record = UsesPanel();
+  batch.standing = {tail_.confirmed_ts(), may_precede_record};
   // Once it was in the log, every node would stop at it for good.
   INVARIANT(CanFollow(batch, closed_before), "a leader writes only a batch that nodes will apply");
   const size_t state_bytes = batch.state ? EncodedSize(*batch.state) : 0;
+  const Timestamp closed = batch.closed.ts;
+  // A cut ends its record, and a checkpoint takes effect only with its own (H3).
+  const bool ends_record = batch.cut || batch.checkpoint;
   const Bytes encoded = batches_.Seal(began, closed_at);
+  std::vector<SeatEntry> entries;
   open_deadlines_.clear();
   if (sealed_last_) {
     handlers_.on_handover();
-    writer_.HandOver(encoded, successor_.value(), state_bytes);
+    entries = writer_.HandOver(encoded, successor_.value(), state_bytes);
   } else {
     WarnIfTooSlow();
-    writer_.Append(encoded, handlers_.takes_leases() ? state_.settings.lease : 0s, state_bytes);
+    const Duration lease = handlers_.takes_leases() ? state_.settings.lease : 0s;
+    entries = writer_.Add(encoded, lease, state_bytes);
   }
+  const LogPosition end{epoch_, entries.back().slot};
+  tail_.Add({end, closed_before, closed, encoded}, std::move(entries), may_precede_record);
+  if (may_precede_record) tail_.Offer();
+  if (ends_record || !IsHeld()) SendRecord();
 }
 
 void Sequencer::MarkCut(const View& view, Instant now) {
@@ -359,22 +399,62 @@ bool Sequencer::CutFreesRoom(const View& view) const {
          GarbageBytes(tree, state_) > GarbageBytes(tree, last.state);
 }
 
-void Sequencer::OnConfirmed(const Confirmation& confirmation) {
-  const auto& [batch, closed_at, flight] = batches_.in_flight().front();
-  const auto& part = std::get<BatchPart>(confirmation.record.body);
-  clock_.OnConfirmed(batch.closed, part.last);
-  HearStore();
-  handlers_.on_confirmed(confirmation, batch.closed, closed_at);
-  if (part.last) {
-    reaper_.OnApplied(batch.verdicts);
-    for (const Verdict& verdict : batch.verdicts) judge_.Forget(verdict);
-    if (batch.cut) cuts_.OnCutApplied();
-  }
-  batches_.OnConfirmed(part);
-  reserve_.SetUnapplied(batches_.unconfirmed_bytes());
-  reserve_.SetLastSlot(confirmation.record.position.slot);
-  if (confirmation.record.handover) ending_ = "it handed over";
+void Sequencer::OnStored(const Confirmation& stored) {
+  batches_.OnCreated(Elapsed(stored.began, Now()));
+  batches_.OnDurable(tail_.ClosedBy(stored.record.position.slot), Now());
   Wake();
+}
+
+void Sequencer::OnConfirmed(const Confirmation& confirmation) {
+  const Slot slot = confirmation.record.position.slot;
+  const Timestamp recorded_ts = tail_.ClosedBy(slot);
+  const auto& unconfirmed = batches_.in_flight();
+  std::pair newest = confirmed_;
+  size_t count = 0;
+  for (; count < unconfirmed.size() && unconfirmed[count].batch.closed.ts <= recorded_ts; ++count) {
+    if (count > 0) clock_.OnHeld(newest.first);
+    newest = {unconfirmed[count].batch.closed, unconfirmed[count].closed_at};
+  }
+  if (count > 0) {
+    clock_.OnConfirmed(newest.first, /*last=*/true);
+    confirmed_ = newest;
+  } else if (tail_.IsUnconfirmedAt(slot)) {
+    newest = {unconfirmed.front().batch.closed, unconfirmed.front().closed_at};
+    clock_.OnConfirmed(newest.first, /*last=*/false);
+  } else {
+    clock_.OnRecorded(recorded_ts);
+  }
+  HearStore();
+  handlers_.on_confirmed(confirmation, newest.first, newest.second);
+  for (; count > 0; --count) ForgetOldest();
+  tail_.OnRecorded(slot);
+  reserve_.SetUnapplied(UnrecordedBytes());
+  reserve_.SetLastSlot(slot);
+  if (confirmation.record.handover) ending_ = "it handed over";
+  // This record may have seated a panel, or held back batches that one has synced.
+  if (UsesPanel()) tail_.Offer();
+  ConfirmHeld();
+}
+
+void Sequencer::ConfirmHeld() {
+  while (const std::optional<HeldBatch> held = tail_.TakeHeld()) {
+    held_batches.Add();
+    batches_.OnDurable(held->closed, Now());
+    confirmed_ = {batches_.in_flight().front().batch.closed,
+                  batches_.in_flight().front().closed_at};
+    clock_.OnHeld(confirmed_.first);
+    handlers_.on_held(*held, confirmed_.first, confirmed_.second);
+    ForgetOldest();
+  }
+  Wake();
+}
+
+void Sequencer::ForgetOldest() {
+  const Batch& batch = batches_.in_flight().front().batch;
+  for (const Verdict& verdict : batch.verdicts) judge_.Forget(verdict);
+  reaper_.OnApplied(batch.verdicts);
+  if (batch.cut) cuts_.OnCutApplied();
+  batches_.OnConfirmed();
 }
 
 }  // namespace varve

@@ -14,6 +14,7 @@
 #include "sequencer/batch_builder.h"
 #include "sequencer/census.h"
 #include "sequencer/cut_policy.h"
+#include "sequencer/held_tail.h"
 #include "sequencer/judge.h"
 #include "sequencer/reaper.h"
 #include "sequencer/reserve.h"
@@ -29,14 +30,19 @@ namespace varve {
 class Sequencer {
  public:
   struct Handlers {
-    // Must apply the record and publish the View. `closed` is its batch's time, as the clock
-    // gave it at `closed_at`.
+    // Must apply the record and publish the View. `closed` is the newest batch's time, as the
+    // clock gave it at `closed_at`.
     std::function<void(const Confirmation&, ClusterTime closed, Instant closed_at)> on_confirmed;
+    // The same for a batch that the panel has confirmed.
+    std::function<void(const HeldBatch&, ClusterTime closed, Instant closed_at)> on_held;
     // Must stop all use of the lease.
     std::function<void()> on_handover;
     // As for LogWriter.
     std::function<Task<Status>(Future<Done> marked)> look_at_gate;
     std::function<std::optional<Panel>(Slot, bool last)> name_panel;
+    // As for HeldTail.
+    std::function<std::optional<PanelId>(Slot)> entrust;
+    std::function<Future<bool>(PanelId, Slot confirmed, std::vector<SeatEntry>)> hold;
     // Whether reads would rely on a lease, so that records must state one (F11).
     std::function<bool()> takes_leases;
     // Whether the monotonic clock may lately have missed a freeze.
@@ -100,14 +106,25 @@ class Sequencer {
   void HearStore();
   void AddVerdict(Verdict verdict);
   bool IsHandoverDue() const;
+  // Whether batches are left to a durable panel, if one sits.
+  bool UsesPanel() const;
+  bool IsHeld() const { return UsesPanel() && tail_.has_holders(); }
   Instant SealTime() const;
+  // When to send the record that batches are gathering in.
+  Instant RecordTime() const;
+  void SendRecord();
   void Seal();
   void WarnIfTooSlow();
   double LogShareUsed(const Cut& since) const;
   void MarkCut(const View& view, Instant now);
   // Whether a checkpoint would give a full store some room back.
   bool CutFreesRoom(const View& view) const;
+  void OnStored(const Confirmation& stored);
   void OnConfirmed(const Confirmation& confirmation);
+  void ConfirmHeld();
+  // Call once the oldest unconfirmed batch has been applied.
+  void ForgetOldest();
+  size_t UnrecordedBytes() const { return batches_.unconfirmed_bytes() + tail_.held_bytes(); }
 
   const Store& store_;
   const ViewCell& views_;
@@ -131,6 +148,10 @@ class Sequencer {
 
   // For each kind in the open batch: the first to pass, and when its write arrived.
   std::map<DeadlineKind, std::pair<Timestamp, Instant>> open_deadlines_;
+  HeldTail tail_;
+  // The newest batch that has been confirmed, and when it was closed.
+  std::pair<ClusterTime, Instant> confirmed_{{}, kLongAgo};
+  Instant record_sent_at_ = kLongAgo;
   Instant vouched_at_ = kLongAgo;
   Instant warned_at_ = kLongAgo;
 

@@ -231,6 +231,21 @@ void ClusterClock::OnConfirmed(ClusterTime closed, bool last) {
   const WallReading wall = WallReading::Take();
   readings_.HearStore(date, Resolution(store_) + RoundingDoubt(store_), wall);
   if (last) readings_.Confirm(wall);
+  held_.clear();
+}
+
+void ClusterClock::OnHeld(ClusterTime closed) {
+  held_.emplace_back(closed, readings_.Confirm(WallReading::Take()));
+}
+
+void ClusterClock::OnRecorded(Timestamp closed) {
+  while (!held_.empty() && held_.front().first.ts < closed) held_.pop_front();
+  if (held_.empty() || held_.front().first.ts > closed) return;
+  const auto [after, asked] = held_.front();
+  held_.pop_front();
+  const Timestamp date = DateOf(store_);
+  dater_.HearStore(date, after, Read());
+  readings_.HearStore(date, Resolution(store_) + RoundingDoubt(store_), asked, WallReading::Take());
 }
 
 void ClusterClock::OnFrozen() {

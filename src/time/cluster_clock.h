@@ -1,6 +1,7 @@
 // One of this folder's two entry points: it stamps a batch. read_point.h resolves a `When`.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "layers/view.h"
@@ -30,6 +31,10 @@ class ClusterClock {
   bool Stamp(Batch& batch, bool last, const Witnesses& witnesses, ClusterState& state);
   // The store has confirmed a record, perhaps the `last`, of the batch that was closed at `closed`.
   void OnConfirmed(ClusterTime closed, bool last);
+  // The next batch, which was closed at `closed`, is confirmed with no new word from the store.
+  void OnHeld(ClusterTime closed);
+  // The store has confirmed a record that holds only such batches, up to this one.
+  void OnRecorded(Timestamp closed);
   // The machine is known to have been frozen for long.
   void OnFrozen();
 
@@ -64,6 +69,8 @@ class ClusterClock {
   Timestamp stamped_;  // The last batch.
   Dater dater_;
   WallReadings readings_;
+  // The batches that were held and are in no confirmed record, with the date of each one's close.
+  std::deque<std::pair<ClusterTime, Timestamp>> held_;
   ClusterTime span_from_;
   ClusterTime stepped_;
   // How far it began behind this node's wall clock. To make that up at once is no leap.

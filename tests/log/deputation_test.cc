@@ -30,6 +30,35 @@ TEST(Deputation, APanelSitsOnceItsFirstRecordIsConfirmed) {
   EXPECT_EQ(deputation.sitting()->seats, kFirst);
 }
 
+TEST(Deputation, OnlyADurablePanelThatSitsIsEntrusted) {
+  Deputation deputation = Sitting();
+  EXPECT_FALSE(deputation.Entrust({6}));
+  deputation.Appoint(kFirst, /*durable=*/true);
+  const Panel durable = deputation.OnSend({6}, false).value_or(Panel{});
+  EXPECT_TRUE(durable.durable);
+  EXPECT_FALSE(deputation.Entrust({7}));
+  deputation.OnConfirmed({6});
+  EXPECT_EQ(deputation.Entrust({7}), durable.id);
+
+  deputation.OnBroken(durable.id);
+  EXPECT_FALSE(deputation.Entrust({7}));
+  EXPECT_NE(deputation.sitting(), nullptr);
+  EXPECT_GT(deputation.OnSend({7}, false).value_or(Panel{}).id, durable.id);
+}
+
+TEST(Deputation, APanelIsNamedUntilRecordsHoldAllThatItWasGiven) {
+  Deputation deputation(7);
+  deputation.Appoint(kFirst, /*durable=*/true);
+  const PanelId first = deputation.OnSend({5}, false).value_or(Panel{}).id;
+  deputation.OnConfirmed({5});
+  EXPECT_EQ(deputation.Entrust({8}), first);
+  deputation.Appoint(kSecond, /*durable=*/true);
+  EXPECT_EQ(deputation.OnSend({6}, false).value_or(Panel{}).id, first);
+  EXPECT_FALSE(deputation.Entrust({9})) << "or it might never be replaced";
+  EXPECT_EQ(deputation.OnSend({7}, false).value_or(Panel{}).id, first);
+  EXPECT_EQ(deputation.OnSend({8}, false).value_or(Panel{}).seats, kSecond);
+}
+
 TEST(Deputation, APanelSitsUntilARecordThatNamesAnotherIsSent) {
   Deputation deputation = Sitting();
   const PanelId first = deputation.sitting()->id;

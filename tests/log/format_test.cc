@@ -51,7 +51,8 @@ TEST(LogFormat, RecordGivesBackEachOfItsBatches) {
   const std::vector<BatchPart> pieces = {{Encode(Batch{.closed = {{7}}})},
                                          {Encode(Batch{.closed = {{8}}, .cut = true})}};
   const Record record = RecordOf({{1, 2}, {5}}, pieces);
-  EXPECT_EQ(Hex(Encode(record)), "01020500000000001007000000000000000800000000010000010400000108");
+  EXPECT_EQ(Hex(Encode(record)),
+            "0102050000000000100700000000000000080000000001000001050000010800");
   const Result<Record> read = UnsealRecord({1}, record.position, SealRecord({1}, record));
   ASSERT_TRUE(read.ok());
   BatchAssembler assembler;

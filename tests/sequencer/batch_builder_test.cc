@@ -7,12 +7,12 @@ namespace {
 
 class Batches : public testing::Test {
  protected:
-  Batches() { Confirm(batches_.Seal(kStart, kStart), 0s); }
-
-  void Confirm(const Bytes& encoded, Duration took) {
-    batches_.OnStored({encoded}, kStart, kStart + took);
-    batches_.OnConfirmed({encoded});
+  Batches() {
+    batches_.Seal(kStart, kStart);
+    batches_.OnDurable({}, kStart);
+    batches_.OnConfirmed();
   }
+
   static Verdict Put(std::string_view value) { return {.mutations = {{.payload = value}}}; }
 
   static constexpr Instant kStart = Instant{} + 1h;
@@ -42,17 +42,15 @@ TEST_F(Batches, ThatAreFullTakeNoMoreAndGoAtOnce) {
   EXPECT_EQ(batches_.SealTime({.heartbeat = 100ms, .sparing = true}), kLongAgo);
 }
 
-TEST_F(Batches, CountAsUnconfirmedUntilTheirLastPartIs) {
+TEST_F(Batches, CountAsUnconfirmedThoughTheyAreDurable) {
   batches_.Add(Put("value"));
   const Bytes encoded = batches_.Seal(kStart, kStart);
   EXPECT_FALSE(batches_.OpenChangesRows());
   EXPECT_EQ(batches_.unconfirmed_bytes(), encoded.size());
 
-  const BatchPart first{Bytes(std::string(encoded.view().substr(0, 3))), /*last=*/false};
-  batches_.OnStored(first, kStart, kStart);
-  batches_.OnConfirmed(first);
+  batches_.OnDurable({}, kStart + 1ms);
   EXPECT_TRUE(batches_.UnconfirmedChangesRows());
-  Confirm(Bytes(std::string(encoded.view().substr(3))), 1ms);
+  batches_.OnConfirmed();
   EXPECT_FALSE(batches_.UnconfirmedChangesRows());
   EXPECT_EQ(batches_.unconfirmed_bytes(), 0);
 }
@@ -63,12 +61,16 @@ TEST(BatchSpacing, FollowsTheTimeOfACreate) {
     BatchBuilder batches(tuning, create);
     const Instant start;
     for (int record = 0; record < 200; ++record) {
-      const BatchPart part{batches.Seal(start, start)};
-      batches.OnStored(part, start, start + create);
-      batches.OnConfirmed(part);
+      batches.Seal(start, start);
+      batches.OnCreated(create);
+      batches.OnDurable({}, start + create);
+      batches.OnConfirmed();
     }
     batches.WantSoon();
     EXPECT_LT(batches.SealTime({.heartbeat = 1s}), start + 1ms) << "with none in flight";
+    EXPECT_LT(batches.SealTime({.heartbeat = 1s, .records_in_flight = 1, .held = true}),
+              start + 1ms)
+        << "while a panel confirms them";
     const Instant next = batches.SealTime({.heartbeat = 1s, .records_in_flight = 1});
     return std::chrono::round<std::chrono::milliseconds>(next - start);
   };

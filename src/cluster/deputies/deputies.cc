@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "base/codec.h"
 #include "base/counter.h"
 #include "base/hooks.h"
 #include "cluster/deputies/deputy.h"
@@ -49,8 +50,14 @@ void Deputies::OnConfirmed(Slot slot) {
   deputation_.OnConfirmed(slot);
   if (const Panel* panel = deputation_.sitting(); panel != nullptr && !sat) {
     panels_named.Add();
-    spdlog::info("the deputies are {}", NamesOf(std::span(panel->seats).subspan(1)));
+    spdlog::info("the deputies are {}{}", NamesOf(std::span(panel->seats).subspan(1)),
+                 panel->durable ? ", and keep the log's tail" : "");
   }
+}
+
+std::optional<PanelId> Deputies::Entrust(Slot slot) {
+  const std::lock_guard lock(mutex_);
+  return deputation_.Entrust(slot);
 }
 
 bool Deputies::sitting() const {
@@ -64,8 +71,13 @@ bool Deputies::dismissed() const {
 }
 
 Task<Done> Deputies::RunUntil(Promise<Done> ended) {
-  const absl::Cleanup close_links = [this] { seating_.Clear(); };
+  const absl::Cleanup close_links = [this] {
+    holds_.Cancel();
+    own_log_.reset();
+    seating_.Clear();
+  };
   TaskScope scope;
+  std::ignore = Start(scope, own_log_.emplace(node_).Enter(Now()));
   scope.Spawn(TakeOwnSeat());
   scope.Spawn(KeepEnlisted());
   scope.Spawn(WatchGate());
@@ -113,6 +125,36 @@ Task<Status> Deputies::Look() {
   co_return open;
 }
 
+void Deputies::Hold(PanelId panel, Slot confirmed, std::vector<SeatEntry> entries,
+                    Promise<bool> held) {
+  auto sitting = Sitting();
+  if (!own_log_ || !sitting || sitting->first != panel) {
+    OnBroken(panel);
+    return held.Set(false);
+  }
+  holds_.Spawn(AwaitSeats(*own_log_, {++holds_sent_, panel, confirmed, std::move(entries)},
+                          std::move(sitting->second), std::move(held)));
+}
+
+Task<> Deputies::AwaitSeats(OwnSeat& own, HoldEntries request, std::vector<DeputyLink*> links,
+                            Promise<bool> held) {
+  TaskScope scope;
+  const Future<bool> synced =
+      Start(scope, own.Hold(request.panel, request.confirmed, request.entries));
+  const Bytes message = Encode(ToDeputy(request));
+  std::vector<Future<std::optional<bool>>> answers;
+  answers.reserve(links.size());
+  for (DeputyLink* link : links) answers.push_back(link->Hold(request.number, message));
+  std::optional<bool> yes = PLANTED_BUG("leaders_seat_not_awaited") || co_await synced;
+  for (const auto& answer : answers) {
+    if (yes != true) break;
+    yes = co_await answer;
+    if (PLANTED_BUG("one_seat_is_enough")) break;
+  }
+  if (yes == false) OnBroken(request.panel);
+  held.Set(yes == true && IsAwake());
+}
+
 std::optional<std::pair<PanelId, std::vector<DeputyLink*>>> Deputies::Sitting() {
   const std::lock_guard lock(mutex_);
   const Panel* const panel = deputation_.sitting();
@@ -135,15 +177,24 @@ Task<bool> Deputies::Gather(PanelId panel, std::vector<Future<std::optional<bool
     if (yes != true) break;
   }
   if (yes == false) OnRefused(panel);
-  // The deputies' machines may have stood still together with this one.
-  node_.freezes.CheckHostClock();
-  const bool vouched = yes == true && node_.freezes.long_noticed_at() <= gate_open_at_;
+  const bool vouched = IsAwake() && yes == true;
   all.Set(vouched);
   if (!vouched) co_return false;
   REACHED("deputies.vouched");
   vouches.Add();
   looks_->Answer(question, kOk);
   co_return true;
+}
+
+// The deputies' machines may have stood still together with this one.
+bool Deputies::IsAwake() {
+  node_.freezes.CheckHostClock();
+  return node_.freezes.long_noticed_at() <= gate_open_at_;
+}
+
+void Deputies::OnBroken(PanelId panel) {
+  const std::lock_guard lock(mutex_);
+  deputation_.OnBroken(panel);
 }
 
 // Only the gate says whether the candidate went on to claim. If not, a new panel soon sits.
@@ -165,14 +216,16 @@ Task<> Deputies::KeepEnlisted() {
 }
 
 void Deputies::Review() {
-  std::vector<Panel::Seat> seats = seating_.Review(wanted(), node_.members());
+  const bool wants_logs =
+      IsDurable(node_.views.Load()->state->settings) && own_log_ && own_log_->is_fit();
+  std::vector<Panel::Seat> seats = seating_.Review(wanted(), wants_logs, node_.members());
   WarnIfShort(seats.size());
   if (seats.size() < wanted() || !own_seat_.ok()) seats.clear();
   const Member& self = node_.self;
   if (!seats.empty())
     seats.insert(seats.begin(), {node_.oath.process(), self.name, self.peer_address});
   const std::lock_guard lock(mutex_);
-  deputation_.Appoint(std::move(seats));
+  deputation_.Appoint(std::move(seats), wants_logs && seating_.keep_logs());
   seating_.CloseUnnamed(deputation_);
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/async.h"
 #include "cluster/context/context.h"
+#include "cluster/deputies/own_seat.h"
 #include "cluster/deputies/seating.h"
 #include "cluster/deputies/store_looks.h"
 #include "log/deputation.h"
@@ -20,6 +21,7 @@ class Deputies {
   // Any thread may call these. They are as for Deputation.
   std::optional<Panel> OnSend(Slot slot, bool last);
   void OnConfirmed(Slot slot);
+  std::optional<PanelId> Entrust(Slot slot);
   bool sitting() const;
   bool dismissed() const;
 
@@ -28,6 +30,9 @@ class Deputies {
   // Promises what LookAtGate does. It asks the store only if no panel sits, or one is late or
   // refuses.
   Task<Status> Look();
+  // Sets `held` to true once every seat of that panel has synced these entries and all before them,
+  // while it may still vouch (H2, H9). Call it in the order of the entries.
+  void Hold(PanelId panel, Slot confirmed, std::vector<SeatEntry> entries, Promise<bool> held);
 
  private:
   // The sitting panel, and a link to each of its deputies. Unset if one is missing.
@@ -35,7 +40,12 @@ class Deputies {
   // Gives whether all have vouched, and says so in `all` too.
   Task<bool> Gather(PanelId panel, std::vector<Future<std::optional<bool>>> answers,
                     int64_t question, Promise<bool> all);
+  // Whether no machine of the panel is known to have stood still since the gate was found open.
+  bool IsAwake();
+  Task<> AwaitSeats(OwnSeat& own, HoldEntries request, std::vector<DeputyLink*> links,
+                    Promise<bool> held);
   void OnRefused(PanelId panel);
+  void OnBroken(PanelId panel);
   Task<> TakeOwnSeat();
   Task<> KeepEnlisted();
   void Review();
@@ -49,6 +59,10 @@ class Deputies {
   Deputation deputation_{gate_.epoch.number};  // The mutex guards only this.
   Seating seating_{*node_.environment.transport, node_.self, [this] { changed_.Notify(); }};
   Status own_seat_ = Error{ErrorCode::kUnavailable, "its cache disk is slow"};
+  // While RunUntil runs.
+  std::optional<OwnSeat> own_log_;
+  TaskScope holds_;
+  uint64_t holds_sent_ = 0;
   bool gate_closed_ = false;
   Instant gate_open_at_ = Now();
   const std::shared_ptr<StoreLooks> looks_;

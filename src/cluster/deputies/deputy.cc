@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/hooks.h"
 #include "cluster/deputies/ages.h"
+#include "cluster/deputies/own_seat.h"
 
 namespace varve {
 namespace {
@@ -35,11 +36,13 @@ class Deputy {
   // False if no sound node would have sent it.
   bool Take(Caller& caller, const Bytes& message);
   Task<> AnswerSlowly(Caller& caller, ToDeputy request);
+  Task<> AnswerOnceSynced(Caller& caller, HoldEntries hold);
   Task<bool> TakeOffice();
   void Answer(Caller& caller, DeputyAnswer answer) const;
 
   NodeShared& node_;
   const Instant began_ = Now();
+  OwnSeat seat_{node_};
   std::list<Caller> callers_;
   Instant warned_at_ = kLongAgo;
   TaskScope in_ledger_;
@@ -72,6 +75,8 @@ bool Deputy::Take(Caller& caller, const Bytes& message) {
   if (const auto* ask = std::get_if<AskToVouch>(&*request)) {
     Answer(caller,
            {.yes = node_.oath.Vouches(ask->panel) || PLANTED_BUG("dismissed_deputy_vouches")});
+  } else if (auto* hold = std::get_if<HoldEntries>(&*request)) {
+    caller.tasks.Spawn(AnswerOnceSynced(caller, std::move(*hold)));
   } else {
     caller.waiting = true;
     caller.tasks.Spawn(AnswerSlowly(caller, *std::move(request)));
@@ -92,8 +97,15 @@ Task<> Deputy::AnswerSlowly(Caller& caller, ToDeputy request) {
   Answer(caller, std::move(answer));
 }
 
+Task<> Deputy::AnswerOnceSynced(Caller& caller, HoldEntries hold) {
+  const bool held = co_await seat_.Hold(hold.panel, hold.confirmed, std::move(hold.entries));
+  Answer(caller, {.yes = held, .held = hold.number});
+}
+
 Task<bool> Deputy::TakeOffice() {
+  const Instant deadline = Now() + kDiskPatience;
   const Status entered = co_await EnterLedger(node_);
+  if (entered.ok()) co_await seat_.Enter(deadline);
   if (entered.ok() && in_ledger_.empty()) in_ledger_.Spawn(StayInLedger(node_));
   if (!entered.ok() && Now() >= warned_at_ + kWarningInterval) {
     warned_at_ = Now();
@@ -104,6 +116,7 @@ Task<bool> Deputy::TakeOffice() {
 
 void Deputy::Answer(Caller& caller, DeputyAnswer answer) const {
   node_.freezes.CheckHostClock();
+  answer.keeps_log = seat_.is_fit();
   answer.process = node_.oath.process();
   answer.age = Elapsed(began_, Now()) + node_.freezes.lost();
   caller.link->Send(Encode(answer));

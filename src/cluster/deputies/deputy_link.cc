@@ -2,7 +2,6 @@
 
 #include "base/codec.h"
 #include "base/hooks.h"
-#include "cluster/messages/deputies.h"
 #include "log/deputation.h"
 
 namespace varve {
@@ -27,6 +26,8 @@ DeputyLink::DeputyLink(Transport& transport, Member member, std::function<void()
   link_->Send(Encode(ToDeputy(Enlist{})));
 }
 
+DeputyLink::~DeputyLink() { DropHolds(); }
+
 void DeputyLink::Dial() {
   link_ = transport_.Dial(member_.peer_address, PeerService::kDeputy);
   link_->Start({.on_message = [this](const Bytes& message) { OnMessage(message); },
@@ -36,6 +37,12 @@ void DeputyLink::Dial() {
 Future<std::optional<bool>> DeputyLink::Ask(PanelId panel) {
   link_->Send(Encode(ToDeputy(AskToVouch{panel})));
   return requests_.emplace_back(Request{Now()}).answer.future();
+}
+
+Future<std::optional<bool>> DeputyLink::Hold(uint64_t number, const Bytes& message) {
+  link_->Send(message);
+  link_->Flush();
+  return holds_.emplace(number, Request{Now()}).first->second.answer.future();
 }
 
 void DeputyLink::BeforeLook() {
@@ -64,7 +71,9 @@ Instant DeputyLink::late_at() const {
 void DeputyLink::OnMessage(const Bytes& message) {
   const Result<DeputyAnswer> answer = Decode<DeputyAnswer>(message);
   if (!answer.ok()) return Break();
-  if (seat_ ? requests_.empty() || answer->process != seat_->process : !answer->yes) return Break();
+  const bool asked = answer->held ? holds_.contains(*answer->held) : !requests_.empty();
+  if (seat_ ? !asked || answer->process != seat_->process : !answer->yes) return Break();
+  keeps_log_ = answer->keeps_log;
   silent_ticks_ = 0;
   const Duration lead = answer->age - Elapsed({}, Now());
   heard_ = {Now(), answer->age,
@@ -75,21 +84,31 @@ void DeputyLink::OnMessage(const Bytes& message) {
     seat_ = {answer->process, member_.name, member_.peer_address};
     return on_change_();
   }
+  if (answer->held) return Settle(holds_.extract(*answer->held).mapped(), *answer);
   late_ = Now() >= late_at();
-  const Duration most_lead = answer->age - Elapsed({}, requests_.front().sent_at);
+  Settle(requests_.front(), *answer);
+  requests_.pop_front();
+}
+
+void DeputyLink::Settle(const Request& request, const DeputyAnswer& answer) const {
+  const Duration most_lead = answer.age - Elapsed({}, request.sent_at);
   const bool was_frozen =
       most_lead - gate_open_.lead > kMostUnseenFreeze && !PLANTED_BUG("deputys_clock_ignored");
   const bool lapsed = was_frozen || heard_.here >= gate_open_.here + kLongestVouching ||
                       heard_.there - gate_open_.there >= kLongestVouching;
-  requests_.front().answer.Set(lapsed && answer->yes ? std::nullopt : std::optional(answer->yes));
-  requests_.pop_front();
+  request.answer.Set(lapsed && answer.yes ? std::nullopt : std::optional(answer.yes));
 }
 
 void DeputyLink::Break() {
   link_.reset();
   has_broken_ = true;
   for (const Request& request : std::exchange(requests_, {})) request.answer.Set(std::nullopt);
+  DropHolds();
   on_change_();
+}
+
+void DeputyLink::DropHolds() {
+  for (const auto& [number, hold] : std::exchange(holds_, {})) hold.answer.Set(std::nullopt);
 }
 
 }  // namespace varve

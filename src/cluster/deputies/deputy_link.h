@@ -2,11 +2,13 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
 #include "base/async.h"
 #include "base/transport.h"
+#include "cluster/messages/deputies.h"
 #include "cluster/messages/member.h"
 #include "layers/panel.h"
 
@@ -19,6 +21,8 @@ class DeputyLink {
   // `on_change` runs when the deputy has been enlisted, and when the link breaks.
   DeputyLink(Transport& transport, Member member, std::function<void()> on_change);
 
+  ~DeputyLink();
+
   const Member& member() const { return member_; }
   // Set once it has been enlisted.
   const std::optional<Panel::Seat>& seat() const { return seat_; }
@@ -27,6 +31,10 @@ class DeputyLink {
   // by either node's clock (D5), or if its clock shows that this machine has been frozen since
   // then (M1). Only if it takes_requests().
   Future<std::optional<bool>> Ask(PanelId panel);
+  // The same for `message`, which encodes a HoldEntries with this number (H9).
+  Future<std::optional<bool>> Hold(uint64_t number, const Bytes& message);
+  // By its last answer, whether it may be given a durable seat.
+  bool keeps_log() const { return keeps_log_; }
   // Call the first before a look at the gate begins, and the second if that finds it open.
   void BeforeLook();
   void OnGateOpen() { gate_open_ = before_look_; }
@@ -60,13 +68,17 @@ class DeputyLink {
 
   void Dial();
   void OnMessage(const Bytes& message);
+  void Settle(const Request& request, const DeputyAnswer& answer) const;
   void Break();
+  void DropHolds();
 
   Transport& transport_;
   const Member member_;
   std::function<void()> on_change_;
   std::optional<Panel::Seat> seat_;
   std::deque<Request> requests_;
+  std::map<uint64_t, Request> holds_;
+  bool keeps_log_ = false;
   Moment heard_;  // The last answer.
   Moment before_look_;
   bool heard_since_look_ = false;

@@ -11,13 +11,16 @@ namespace {
 // How soon a follower is tried again: for an empty seat, and as an understudy.
 constexpr Duration kRetryPause = 500ms;
 constexpr Duration kAuditionPause = 1min;
+constexpr Duration kLogAuditionPause = 2s;
 constexpr int kAuditionTicks = 40;
 // An understudy wins if the holder was late for half of the time, and this many times as long.
 constexpr int kClearlyLater = 4;
 
 }  // namespace
 
-std::vector<Panel::Seat> Seating::Review(size_t wanted, std::span<const Member> members) {
+std::vector<Panel::Seat> Seating::Review(size_t wanted, bool wants_logs,
+                                         std::span<const Member> members) {
+  wants_logs_ = wants_logs;
   for (auto next = chosen_.begin(); next != chosen_.end();) {
     const auto link = next++;
     if (!link->gone() && chosen_.size() <= wanted) continue;
@@ -41,6 +44,8 @@ std::vector<Panel::Seat> Seating::Review(size_t wanted, std::span<const Member> 
   return seats;
 }
 
+bool Seating::keep_logs() const { return std::ranges::all_of(chosen_, &DeputyLink::keeps_log); }
+
 void Seating::LetGo(Links::iterator link) {
   REACHED("deputies.let_go");
   leaving_.splice(leaving_.begin(), chosen_, link);
@@ -48,8 +53,12 @@ void Seating::LetGo(Links::iterator link) {
 
 void Seating::BeginAudition(std::span<const Member> members) {
   for (auto holder = chosen_.begin(); holder != chosen_.end(); ++holder) {
-    const Member* const spare = Spare(members, Now() - kAuditionPause, &*holder);
-    if (spare == nullptr || ZonesGained(*spare, *holder) < (holder->slow() ? 0 : 1)) continue;
+    const bool lacks_log = LogsGained(/*keeps_log=*/true, *holder) > 0;
+    const Member* const spare =
+        Spare(members, Now() - (lacks_log ? kLogAuditionPause : kAuditionPause), &*holder);
+    if (spare == nullptr) continue;
+    const std::pair gain(LogsGained(spare->keeps_log, *holder), ZonesGained(*spare, *holder));
+    if (gain < (lacks_log ? std::pair(1, -1) : std::pair(0, holder->slow() ? 0 : 1))) continue;
     audition_ = {holder};
     return Enlist(*spare, understudy_);
   }
@@ -59,9 +68,12 @@ void Seating::JudgeAudition() {
   const DeputyLink& understudy = understudy_.front();
   if (understudy.gone()) return understudy_.clear();
   const auto [holder, ticks, holder_late, understudy_late] = audition_;
-  const bool adds_zone = ZonesGained(understudy.member(), *holder) > 0;
-  if (!understudy.seat() || (!adds_zone && ticks < kAuditionTicks)) return;
-  if (adds_zone || (2 * holder_late > ticks && holder_late > kClearlyLater * understudy_late)) {
+  const std::pair gain(LogsGained(understudy.keeps_log(), *holder),
+                       ZonesGained(understudy.member(), *holder));
+  const bool is_equal = gain == std::pair(0, 0);
+  if (!understudy.seat() || (is_equal && ticks < kAuditionTicks)) return;
+  if (is_equal ? 2 * holder_late > ticks && holder_late > kClearlyLater * understudy_late
+               : gain > std::pair(0, 0)) {
     chosen_.splice(holder, understudy_);
     LetGo(holder);
   }
@@ -77,7 +89,7 @@ void Seating::Enlist(const Member& member, Links& links) {
 const Member* Seating::Spare(std::span<const Member> members, Instant before,
                              const DeputyLink* without) const {
   const Member* best = nullptr;
-  std::tuple<Instant, bool, uint64_t> best_rank;
+  std::tuple<bool, Instant, bool, uint64_t> best_rank;
   for (const Member& member : members) {
     const auto is_it = [&](const DeputyLink& link) {
       return link.member().peer_address == member.peer_address;
@@ -88,12 +100,17 @@ const Member* Seating::Spare(std::span<const Member> members, Instant before,
         std::ranges::any_of(chosen_, is_it) || std::ranges::any_of(leaving_, is_it)) {
       continue;
     }
-    const std::tuple rank(tried_at, !AddsZone(member, without), Executor::Current().Random());
+    const std::tuple rank(wants_logs_ && !member.keeps_log, tried_at, !AddsZone(member, without),
+                          Executor::Current().Random());
     if (best != nullptr && rank >= best_rank) continue;
     best = &member;
     best_rank = rank;
   }
   return best;
+}
+
+int Seating::LogsGained(bool keeps_log, const DeputyLink& holder) const {
+  return wants_logs_ ? int{keeps_log} - int{holder.keeps_log()} : 0;
 }
 
 bool Seating::AddsZone(const Member& member, const DeputyLink* without) const {

@@ -29,6 +29,33 @@ Status Feed::OnPush(const Push& push, const Bytes& message) {
   return kOk;
 }
 
+Status Feed::OnPush(const HeldBatch& batch, const Bytes& message) {
+  if (batch.closed > newest_held_) children_.Pass(message);
+  return Take(batch);
+}
+
+Status Feed::Take(const HeldBatch& batch) {
+  if (node_.replica.full()) {
+    dropped_ = true;
+  } else {
+    if (std::exchange(dropped_, false)) AskAgain();
+    RETURN_IF_ERROR(node_.replica.OfferHeld(batch));
+  }
+  node_.replica.tailer().NoteHeldBatch(batch.end.epoch);
+  newest_held_ = std::max(newest_held_, batch.closed);
+  OnTaken();
+  return kOk;
+}
+
+bool Feed::HasGot(Slot slot, Timestamp held_ts) const {
+  return slot <= newest_ && held_ts <= std::max(newest_held_, node_.replica.view().applied_ts());
+}
+
+void Feed::OnTaken() {
+  if (relayed_ && debt_ && HasGot(debt_->slot, debt_->held_ts)) debt_.reset();
+  handlers_.on_push();
+}
+
 Status Feed::Take(const Push& push) {
   const Slot slot = push.position.slot;
   if (node_.replica.full()) {
@@ -42,8 +69,7 @@ Status Feed::Take(const Push& push) {
   }
   // Only now that the record is known to be sound, or a damaged one would never be asked for again.
   newest_ = std::max(newest_, slot);
-  if (relayed_ && debt_ && debt_->slot <= slot) debt_.reset();
-  handlers_.on_push();
+  OnTaken();
   return kOk;
 }
 
@@ -66,6 +92,11 @@ void Feed::OnMove(const UseRelay& move) {
 
 void Feed::OnRelayMessage(const Bytes& message) {
   const Result<ToFollower> decoded = DecodeToFollower(message);
+  if (const auto* held = decoded.ok() ? std::get_if<HeldBatch>(&*decoded) : nullptr) {
+    // Until the changeover the leader pushes them too.
+    if (relayed_ && !Take(*held).ok()) OnRelayDamage();
+    return;
+  }
   const Push* const push = decoded.ok() ? std::get_if<Push>(&*decoded) : nullptr;
   if (push == nullptr) return OnRelayDamage();
   // It has passed its trial, however long the changeover takes.
@@ -108,12 +139,13 @@ void Feed::OnRelayDamage() {
   AbandonRelay();
 }
 
-void Feed::Expect(Slot slot, Duration round_trip, bool backed_up) {
-  if (!relayed_ || slot <= newest_) return;
+void Feed::Expect(const ProbeReply& reply, Duration round_trip) {
+  if (!relayed_ || HasGot(reply.confirmed, reply.held_ts)) return;
   const Duration usual = std::min(tuning_.least_patience + 2 * round_trip, tuning_.most_patience);
-  const Instant due = Now() + (backed_up ? tuning_.backed_up_patience : usual);
+  const Instant due = Now() + (reply.backed_up ? tuning_.backed_up_patience : usual);
   if (debt_ && debt_->due <= due) return;
-  debt_ = {debt_ ? debt_->slot : slot, due};
+  if (!debt_) debt_ = {reply.confirmed, reply.held_ts};
+  debt_->due = due;
   debt_changed_.Notify();
 }
 

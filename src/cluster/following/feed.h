@@ -30,10 +30,11 @@ class Feed {
 
   // These take what the leader has sent. `message` encodes the push. A damaged record is an error.
   Status OnPush(const Push& push, const Bytes& message);
+  Status OnPush(const HeldBatch& batch, const Bytes& message);
   void OnMove(const UseRelay& move);
-  // A probe's reply, which took `round_trip`, says that the leader has pushed `slot`. A relay that
-  // does not bring that record soon is left.
-  void Expect(Slot slot, Duration round_trip, bool backed_up);
+  // A probe's reply, which took `round_trip`, says what the leader has pushed. A relay that does
+  // not bring that soon is left.
+  void Expect(const ProbeReply& reply, Duration round_trip);
 
   // Whether the leader has been told to stop pushing.
   bool relayed() const { return relayed_; }
@@ -43,12 +44,16 @@ class Feed {
  private:
   struct Debt {
     Slot slot;
+    Timestamp held_ts;
     Instant due;
   };
 
   // The first record that has neither been pushed nor read from the store.
   Slot needed() const { return std::max(newest_, node_.replica.applied_slot()) + 1; }
+  bool HasGot(Slot slot, Timestamp held_ts) const;
   Status Take(const Push& push);
+  Status Take(const HeldBatch& batch);
+  void OnTaken();
   // Asks the leader again for the pushes that were dropped while ingest was full, which is cheaper
   // than reading them from the store.
   void AskAgain() const;
@@ -67,6 +72,7 @@ class Feed {
   Handlers handlers_;
   Relay children_;
   Slot newest_;
+  Timestamp newest_held_;
   bool dropped_ = false;  // A push came while ingest was full.
 
   std::string relay_address_;

@@ -198,11 +198,13 @@ Task<Result<bool>> Follower::ReadStore() {
   }
 
   const Timestamp date = DateOf(*node_.shared.environment.storage.store);
-  if (tailer_.fresh_at() > replica.view().freshness.fresh_at) {
+  if (tailer_.complete_at() > replica.view().freshness.fresh_at) {
     REACHED("follower.fresh_from_store");
-    replica.Prove({Proof::Source::kGrowingLog, tailer_.fresh_at(), replica.applied_slot(), date});
+    replica.Prove(
+        {Proof::Source::kGrowingLog, tailer_.complete_at(), replica.applied_slot(), date});
   }
-  if (*found == Tailer::Found::kTail && tailer_.tail_is_proved() && !MayBeOnACopy()) {
+  if (*found == Tailer::Found::kTail && tailer_.tail_is_proved() &&
+      !tailer_.may_lack_held_batches() && !MayBeOnACopy()) {
     replica.Prove({Proof::Source::kStore, asked_at, tailer_.last_batch(), date});
   }
   co_return *found == Tailer::Found::kTail;

@@ -72,7 +72,8 @@ std::optional<Duration> Prober::OnReply(const ProbeReply& reply) {
                          LeastDelay(reply.clock, now));
   round_trips_.Record(now, round_trip_);
   const Instant asked_at = PLANTED_BUG("lag_runs_from_reply") ? now : sent_at;
-  node_.replica.Prove({Proof::Source::kReply, asked_at - reply.unsettled, reply.confirmed});
+  node_.replica.Prove(
+      {Proof::Source::kReply, asked_at - reply.unsettled, reply.confirmed, {}, reply.held_ts});
   return round_trip_;
 }
 

@@ -86,7 +86,9 @@ void ProofLink::OnMessage(const Bytes& message) {
     open_since_ = std::max(*open_since_, moment);
   }
   confirmed_ = answer->confirmed;
-  node_.replica.Prove({Proof::Source::kLeader, moment, confirmed_, answer->store_date});
+  confirmed_ts_ = answer->confirmed_ts;
+  node_.replica.Prove(
+      {Proof::Source::kLeader, moment, confirmed_, answer->store_date, confirmed_ts_});
   if (behind()) on_behind_();
 }
 

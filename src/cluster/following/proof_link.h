@@ -15,10 +15,13 @@ namespace varve {
 // carries nothing else, so a read never waits behind a write or a record that it does not need.
 class ProofLink {
  public:
-  // `on_behind` runs when an answer names records that have not been applied.
+  // `on_behind` runs when an answer names batches that have not been applied.
   ProofLink(NodeContext& node, std::string address, std::function<void()> on_behind);
 
-  bool behind() const { return node_.replica.applied_slot() < confirmed_; }
+  bool behind() const {
+    return node_.replica.applied_slot() < confirmed_ ||
+           node_.replica.view().applied_ts() < confirmed_ts_;
+  }
 
  private:
   Task<> DialLoop(std::string address);
@@ -41,6 +44,7 @@ class ProofLink {
   std::optional<Instant> open_since_;
   Duration least_spacing_{};
   Slot confirmed_;
+  Timestamp confirmed_ts_;
   Signal broken_;
   Signal caught_up_;
   TaskScope asking_;

@@ -141,6 +141,7 @@ void Upstream::OnMessage(const Bytes& message) {
 
 Status Upstream::Handle(const ToFollower& decoded, const Bytes& message) {
   if (const auto* push = std::get_if<Push>(&decoded)) return feed_->OnPush(*push, message);
+  if (const auto* held = std::get_if<HeldBatch>(&decoded)) return feed_->OnPush(*held, message);
   if (const auto* reply = std::get_if<ProbeReply>(&decoded)) OnReply(*reply);
   if (const auto* move = std::get_if<UseRelay>(&decoded)) feed_->OnMove(*move);
   if (const auto* roster = std::get_if<Roster>(&decoded)) node_.shared.SetMembers(roster->members);
@@ -177,7 +178,7 @@ void Upstream::OnReply(const ProbeReply& reply) {
   replied_at_ = heard_at_;
   // With no relay, the pushes that the reply names came before it on the same link.
   prober_.CreditLink(feed_->relayed() ? feed_->newest() : reply.confirmed);
-  feed_->Expect(reply.confirmed, *round_trip, reply.backed_up);
+  feed_->Expect(reply, *round_trip);
   withheld_ = !feed_->relayed() && reply.confirmed > node_.replica.applied_slot();
   if (withheld_) on_trouble_();
   // Only now is the cluster's clock known well enough to set deadlines by.

@@ -21,7 +21,7 @@ class CheckpointWatch {
 
   void Tick() {
     // Time in which the log stood still does not count: the store was down, or this node paused.
-    if (std::exchange(applied_, view_.applied_ts()) == view_.applied_ts()) return;
+    if (std::exchange(recorded_, view_.last_batch.slot) == view_.last_batch.slot) return;
     WatchPickup();
     const CheckpointId committed = view_.committed_checkpoint.id;
     const uint64_t progress = *node_.shared.environment.storage.progress;
@@ -70,7 +70,7 @@ class CheckpointWatch {
   NodeContext& node_;
   const View& view_;
   // As of the last tick.
-  Timestamp applied_;
+  Slot recorded_;
   CheckpointId committed_;
   uint64_t progress_ = 0;
   uint64_t pickups_ = 0;

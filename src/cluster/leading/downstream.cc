@@ -56,13 +56,9 @@ void Downstream::Push(const Confirmation& confirmation) {
   has_pushed_ = true;
   const LogPosition position = confirmation.record.position;
   const Bytes message = Encode(ToFollower(varve::Push{position, confirmation.object}));
+  while (!held_.empty() && held_.front().slot <= position.slot) held_.pop_front();
+  Broadcast({position.slot, message});
   for (Peer& peer : peers_) {
-    if (peer.subscribed && !peer.withheld_from) Send(peer, message);
-  }
-  // A reply that denied the queue behind this record would make a child leave a sound relay.
-  if (message.size() >= kLargePushBytes) looked_at_ = kLongAgo;
-  for (Peer& peer : peers_) {
-    if (peer.awaits_reply) Reply(peer);
     if (peer.wants_record && *peer.wants_record <= position.slot) {
       peer.wants_record.reset();
       joining_until_ = Now() + kSettleTime;
@@ -75,9 +71,32 @@ void Downstream::Push(const Confirmation& confirmation) {
     backlog_bytes_ -= backlog_.front().message.size() + sizeof(Pushed);
     backlog_.pop_front();
   }
+  Pace(message.size());
+}
+
+void Downstream::Push(const HeldBatch& batch) {
+  held_.push_back({batch.end.slot, Encode(ToFollower(batch)), batch.closed});
+  Broadcast(held_.back());
+  Pace(held_.back().message.size());
+}
+
+void Downstream::Broadcast(const Pushed& pushed) {
+  for (Peer& peer : peers_) {
+    if (!peer.subscribed || peer.withheld_from) continue;
+    peer.held_ts = std::max(peer.held_ts, pushed.held_ts);
+    Send(peer, pushed.message);
+  }
+  // A reply that denied the queue behind this record would make a child leave a sound relay.
+  if (pushed.message.size() >= kLargePushBytes) looked_at_ = kLongAgo;
+  for (Peer& peer : peers_) {
+    if (peer.awaits_reply) Reply(peer);
+  }
+}
+
+void Downstream::Pace(size_t bytes) {
   for (Peer& peer : peers_) PacePushes(peer);
   const bool link_is_full = (full_since_ && narrow_at_ >= *full_since_) || Queues();
-  if (fan_out_.OnRecord(Now(), message.size(), tree_.size(), link_is_full)) membership_.Notify();
+  if (fan_out_.OnRecord(Now(), bytes, tree_.size(), link_is_full)) membership_.Notify();
 }
 
 LeaderTime Downstream::TimeAt(Instant instant) const {
@@ -137,6 +156,18 @@ void Downstream::On(Peer& peer, Subscribe subscribe) {
        pushed != backlog_.end(); ++pushed) {
     Send(peer, pushed->message);
   }
+  peer.held_ts = {};
+  SendHeld(peer, SIZE_MAX);
+}
+
+bool Downstream::SendHeld(Peer& peer, size_t bytes) {
+  auto pushed = std::ranges::upper_bound(held_, peer.held_ts, {}, &Pushed::held_ts);
+  for (size_t sent = 0; pushed != held_.end() && sent < bytes; ++pushed) {
+    sent += pushed->message.size();
+    peer.held_ts = pushed->held_ts;
+    Send(peer, pushed->message);
+  }
+  return pushed == held_.end();
 }
 
 void Downstream::On(Peer& peer, Unsubscribe /*unsubscribe*/) { peer.subscribed = false; }
@@ -190,7 +221,9 @@ void Downstream::SendPiece(Peer& peer) {
     bytes += pushed->message.size();
     Send(peer, pushed->message);
   }
-  peer.withheld_from.reset();
+  if (SendHeld(peer, peer.piece_bytes)) return peer.withheld_from.reset();
+  peer.withheld_from = node_.replica.applied_slot() + 1;
+  peer.piece_bytes *= 2;
 }
 
 void Downstream::Reply(Peer& peer) {
@@ -208,7 +241,8 @@ void Downstream::Reply(Peer& peer) {
                                           TimeAt(now),
                                           BackedUp(),
                                           {},
-                                          Elapsed(handlers_.settled_until(now), now)})));
+                                          Elapsed(handlers_.settled_until(now), now),
+                                          held_.empty() ? Timestamp{} : held_.back().held_ts})));
 }
 
 void Downstream::LookAtLinks() {

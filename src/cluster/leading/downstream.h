@@ -34,6 +34,8 @@ class Downstream : public Census {
 
   // Call once the View has the record, and the lease that it earned.
   void Push(const Confirmation& confirmation);
+  // The same for a batch that is confirmed ahead of its record.
+  void Push(const HeldBatch& batch);
 
   size_t links() const { return peers_.size(); }
   // The followers that have lately been heard from.
@@ -66,6 +68,7 @@ class Downstream : public Census {
     std::optional<Instant> full_since;  // Its link has been backed up at every look since.
     // While pushes are withheld, the first record that the follower has not been sent.
     std::optional<Slot> withheld_from;
+    Timestamp held_ts;  // The last held batch that it has been sent.
     size_t piece_bytes = 0;
     std::optional<Slot> wants_record;  // At this slot or later.
   };
@@ -73,8 +76,16 @@ class Downstream : public Census {
   struct Pushed {
     Slot slot;
     Bytes message;
+    Timestamp held_ts;  // Set if it is a held batch, which ends in that slot.
   };
 
+  // Sends it to each follower that is pushed the log, and then the replies that waited for that.
+  void Broadcast(const Pushed& pushed);
+  // Sees how the links have taken a push of this size.
+  void Pace(size_t bytes);
+  // Sends the held batches that the follower has not been sent, up to about `bytes`. True if that
+  // is all of them.
+  bool SendHeld(Peer& peer, size_t bytes);
   void Accept(std::unique_ptr<Link> link);
   void OnMessage(Peer& peer, const Bytes& message);
   void On(Peer& peer, Hello hello);
@@ -111,6 +122,7 @@ class Downstream : public Census {
   std::list<Peer> peers_;
   std::deque<Pushed> backlog_;
   size_t backlog_bytes_ = 0;
+  std::deque<Pushed> held_;  // The batches that have been pushed, while their records have not.
   // What LookAtLinks has seen of the links that carry pushes.
   Instant looked_at_ = kLongAgo;
   Instant full_at_ = kLongAgo;         // When most of them were last full.

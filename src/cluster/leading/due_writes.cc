@@ -21,10 +21,10 @@ void DueWrites::OnApplied(Timestamp applied, Slot slot) {
   const std::lock_guard lock(mutex_);
   for (; !entries_.empty() && entries_.front().after < applied; entries_.pop_front()) {
     if (!applied_ || entries_.front().due < applied_->due) applied_ = entries_.front();
-    applied_slot_ = slot;
+    last_applied_ = {slot, applied};
   }
   if (applied_ && IsOverdue(*applied_)) {
-    late_slot_ = applied_slot_;
+    late_ = last_applied_;
     applied_.reset();
   }
 }
@@ -35,7 +35,7 @@ bool DueWrites::AllowsUndatedProof() {
   const std::lock_guard lock(mutex_);
   if (std::ranges::count(entries_, DeadlineKind::kNotAfter, &Entry::kind) > 0) return false;
   // Nothing will show that the applied writes were not overdue.
-  late_slot_ = applied_slot_;
+  late_ = last_applied_;
   applied_.reset();
   return true;
 }
@@ -53,9 +53,9 @@ Instant DueWrites::SettledUntil(Instant moment) const {
   return moment;
 }
 
-Slot DueWrites::late_slot() const {
+DueWrites::Reach DueWrites::late_reach() const {
   const std::lock_guard lock(mutex_);
-  return applied_ && IsOverdue(*applied_) ? applied_slot_ : late_slot_;
+  return applied_ && IsOverdue(*applied_) ? last_applied_ : late_;
 }
 
 Proof DueWrites::Limit(Proof proof) const {

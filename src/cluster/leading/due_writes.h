@@ -16,6 +16,12 @@ namespace varve {
 // Any thread may call.
 class DueWrites {
  public:
+  // How far a View has come. Its last batches may be in no record yet.
+  struct Reach {
+    Slot slot;
+    Timestamp ts;
+  };
+
   explicit DueWrites(const Store& store) : store_(store) {}
 
   // Whether a write with a NOTAFTER has arrived, and has no verdict yet. Add it before this ends.
@@ -34,8 +40,8 @@ class DueWrites {
   // When the oldest overdue write arrived, or `moment` if that is sooner. Its verdict is too late a
   // moment, since that may rest on a reading of the time from before a freeze.
   Instant SettledUntil(Instant moment) const;
-  // Every write that has been applied, and is overdue, is at or below this slot.
-  Slot late_slot() const;
+  // Every write that has been applied, and is overdue, is in a View that has come this far.
+  Reach late_reach() const;
   // As much of a proof as may be given. Call once its evidence is in.
   Proof Limit(Proof proof) const;
 
@@ -56,11 +62,11 @@ class DueWrites {
   std::atomic<bool> awaiting_verdict_ = false;
   mutable std::mutex mutex_;
   std::deque<Entry> entries_;
-  Slot late_slot_;
-  // Of the writes applied after that: the first to be due, and the last one's slot. A freeze may be
-  // noticed only once they have been applied.
+  Reach late_;
+  // Of the writes applied after that: the first to be due, and the last one's reach. A freeze may
+  // be noticed only once they have been applied.
   std::optional<Entry> applied_;
-  Slot applied_slot_;
+  Reach last_applied_;
 };
 
 }  // namespace varve

@@ -29,6 +29,7 @@ Leader::Leader(NodeContext& node)
                  {epoch_, node.replica.applied_slot() + 1}, node.election_pace,
                  node.replica.tailer().last_latches(),
                  {.on_confirmed = std::bind_front(&Leader::OnConfirmed, this),
+                  .on_held = std::bind_front(&Leader::OnHeld, this),
                   .on_handover =
                       [this] {
                         if (!PLANTED_BUG("lease_outlives_handover")) {
@@ -37,6 +38,8 @@ Leader::Leader(NodeContext& node)
                       },
                   .look_at_gate = std::bind_front(&Prover::Look, &prover_),
                   .name_panel = [this](Slot slot, bool last) { return prover_.OnSend(slot, last); },
+                  .entrust = std::bind_front(&Prover::Entrust, &prover_),
+                  .hold = std::bind_front(&Prover::Hold, &prover_),
                   .takes_leases = [this] { return node_.shared.freezes.counted(); },
                   .may_have_thawed = [this] { return MayHaveThawed(node_.shared.freezes); },
                   .has_deputies = [this] { return prover_.has_deputies(); },
@@ -88,8 +91,7 @@ void Leader::OnRetire() {
   sequencer_.HandOver({successor.ok() ? *successor : ""});
 }
 
-void Leader::Vouch(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {
-  node_.replica.SetClock(epoch_, closed, closed_at);
+void Leader::TakeLease(const Confirmation& confirmation) {
   // It replaces the lease before it, even a longer one (F1).
   if (node_.replica.view().leading) {
     const Instant from = confirmation.lease_from;
@@ -106,8 +108,8 @@ void Leader::OnDeadline(Timestamp after, Instant arrived, Instant due, DeadlineK
   }
 }
 
-void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {
-  Vouch(confirmation, closed, closed_at);
+void Leader::BeforeApplying(ClusterTime closed, Instant closed_at) {
+  node_.replica.SetClock(epoch_, closed, closed_at);
   node_.forwarder.gate().SetPushDelay(downstream_.PushDelay());
   // Fetching large values from peers would lengthen the queue that followers' writes and probes are
   // in.
@@ -115,11 +117,29 @@ void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, I
   // A first reference may count as a freeze, which must come before clients see the node ready.
   Freezes& freezes = node_.shared.freezes;
   if (!freezes.has_reference()) freezes.SetReference(closed, closed_at);
+}
+
+void Leader::AfterApplying(ClusterTime closed, Instant closed_at) {
+  node_.shared.freezes.SetReference(closed, closed_at);
+  due_writes_->OnApplied(node_.replica.view().applied_ts(), node_.replica.view().last_batch.slot);
+}
+
+void Leader::OnHeld(const HeldBatch& batch, ClusterTime closed, Instant closed_at) {
+  BeforeApplying(closed, closed_at);
+  const Status applied = node_.replica.OfferHeld(batch);
+  INVARIANT(applied.ok() && node_.replica.view().applied_ts() == batch.closed,
+            "a leader applies what its panel confirms");
+  AfterApplying(closed, closed_at);
+  downstream_.Push(batch);
+}
+
+void Leader::OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at) {
+  TakeLease(confirmation);
+  BeforeApplying(closed, closed_at);
   node_.replica.tailer().Offer(confirmation.record);
   INVARIANT_EQ(node_.replica.applied_slot(), confirmation.record.position.slot,
                "a leader applies what it confirms");
-  freezes.SetReference(closed, closed_at);
-  due_writes_->OnApplied(node_.replica.view().applied_ts(), node_.replica.applied_slot());
+  AfterApplying(closed, closed_at);
   prover_.OnConfirmed(confirmation.record.position.slot);
   downstream_.Push(confirmation);
   if (!std::exchange(established_, true)) {

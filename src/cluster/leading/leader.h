@@ -33,8 +33,11 @@ class Leader : public Role {
 
  private:
   void OnConfirmed(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
-  // Takes the time and the lease that a confirmed record gives.
-  void Vouch(const Confirmation& confirmation, ClusterTime closed, Instant closed_at);
+  void OnHeld(const HeldBatch& batch, ClusterTime closed, Instant closed_at);
+  // Call before and after a record or a batch is applied.
+  void BeforeApplying(ClusterTime closed, Instant closed_at);
+  void AfterApplying(ClusterTime closed, Instant closed_at);
+  void TakeLease(const Confirmation& confirmation);
   void OnDeadline(Timestamp after, Instant arrived, Instant due, DeadlineKind kind);
   void OnFollowersForward(Forward forward);
   void OnForward(Forward forward);

@@ -62,7 +62,7 @@ void ProofDesk::OnQuestion(Asker& asker, const ProofQuestion& question) {
   const Instant now = asker.heard_at = Now();
   // A later proof covers the one that is forgotten.
   if (asker.open.size() > tuning_.most_open) asker.open.pop_back();
-  asker.open.push_back({question.tag, now, view->last_batch.slot});
+  asker.open.push_back({question.tag, now, {view->last_batch.slot, view->applied_ts()}});
 
   if ((shared_.freezes.counted() && now < freshness.promise.until) ||
       PLANTED_BUG("question_proved_without_lease")) {
@@ -81,7 +81,11 @@ bool ProofDesk::Answer(Asker& asker, Instant proved_at, Timestamp store_date) {
     newest = asker.open.front();
   }
   if (!newest) return false;
-  Send(asker, {newest->tag, std::max(newest->confirmed, due_writes_.late_slot()), store_date});
+  const DueWrites::Reach late = due_writes_.late_reach();
+  Send(asker, {.tag = newest->tag,
+               .confirmed = std::max(newest->confirmed.slot, late.slot),
+               .store_date = store_date,
+               .confirmed_ts = std::max(newest->confirmed.ts, late.ts)});
   return true;
 }
 

@@ -28,7 +28,7 @@ class ProofDesk {
   struct Question {
     int64_t tag = 0;
     Instant arrived;
-    Slot confirmed;
+    DueWrites::Reach confirmed;
   };
   struct Asker {
     std::unique_ptr<Link> link;

@@ -54,6 +54,15 @@ void Prover::OnConfirmed(Slot slot) {
   }
 }
 
+Future<bool> Prover::Hold(PanelId panel, Slot confirmed, std::vector<SeatEntry> entries) {
+  const Promise<bool> held;
+  node_.shared.environment.proofs->Post(
+      [gate = gate_, panel, confirmed, entries = std::move(entries), held]() mutable {
+        gate->deputies().Hold(panel, confirmed, std::move(entries), held);
+      });
+  return held.future();
+}
+
 // The looks show which deputy is gone, and keep this leader answering while the store has stalled.
 Task<> Prover::RunDeputies(Promise<Done> ended) {
   std::ignore = RunOn(*node_.shared.environment.proofs,

@@ -33,6 +33,9 @@ class Prover {
   // As for Deputation.
   std::optional<Panel> OnSend(Slot slot, bool last) { return gate_->deputies().OnSend(slot, last); }
   void OnConfirmed(Slot slot);
+  std::optional<PanelId> Entrust(Slot slot) { return gate_->deputies().Entrust(slot); }
+  // As Deputies::Hold.
+  Future<bool> Hold(PanelId panel, Slot confirmed, std::vector<SeatEntry> entries);
 
  private:
   // `look` has not begun.

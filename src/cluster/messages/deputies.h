@@ -1,4 +1,5 @@
-// What is said on a link to PeerService::kDeputy. Each request gets one answer, in order.
+// What is said on a link to PeerService::kDeputy. Each request gets one answer. All but those to
+// HoldEntries come in order.
 #pragma once
 
 #include <optional>
@@ -7,6 +8,7 @@
 
 #include "base/optional_fields.h"
 #include "layers/panel.h"
+#include "log/seat_entry.h"
 
 namespace varve {
 
@@ -31,7 +33,16 @@ struct AskForDate {
   OptionalFields optional_fields;
 };
 
-using ToDeputy = std::variant<Enlist, AskToVouch, DismissPanel, AskForDate>;
+// From the leader of a durable panel. Yes means what OwnSeat::Hold does.
+struct HoldEntries {
+  uint64_t number = 0;  // For the answer.
+  PanelId panel;
+  Slot confirmed;
+  std::vector<SeatEntry> entries;
+  OptionalFields optional_fields;
+};
+
+using ToDeputy = std::variant<Enlist, AskToVouch, DismissPanel, AskForDate, HoldEntries>;
 
 struct DeputyAnswer {
   bool yes = false;
@@ -45,6 +56,10 @@ struct DeputyAnswer {
   std::optional<Timestamp> store_date;
   // With `probably`: that member.
   std::vector<ProcessId> disks_of;
+  // The number of the HoldEntries that this answers.
+  std::optional<uint64_t> held;
+  // It may be given a durable seat.
+  bool keeps_log = false;
 };
 
 }  // namespace varve

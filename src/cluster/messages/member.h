@@ -17,7 +17,8 @@ struct Member {
   bool may_lead = true;
   FormatNumber newest_format = NewestFormat();
   OptionalFields optional_fields;
-  std::string zone;  // Nodes that may all be lost at once share one. It may be empty.
+  std::string zone;        // Nodes that may all be lost at once share one. It may be empty.
+  bool keeps_log = false;  // It has a --log-dir, and so can take a seat on a durable panel.
 };
 
 // Names are 1 to 64 letters, digits, dots, dashes and underscores.

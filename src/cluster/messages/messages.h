@@ -10,6 +10,7 @@
 #include "base/optional_fields.h"
 #include "cluster/messages/member.h"
 #include "layers/holds.h"
+#include "log/held_batch.h"
 #include "log/record.h"
 #include "proposal/proposal.h"
 
@@ -102,6 +103,8 @@ struct ProbeReply {
   OptionalFields optional_fields;
   // A write that was judged this long ago is overdue, so the reply counts as that much older (F13).
   Duration unsettled{};
+  // The newest batch that has been pushed ahead of its record. Zero if the records have them all.
+  Timestamp held_ts;
 };
 
 struct Roster {
@@ -115,7 +118,7 @@ struct UseRelay {
   OptionalFields optional_fields;
 };
 
-using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, NewRecord>;
+using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, NewRecord, HeldBatch>;
 
 // What a follower sends on its link for proofs.
 struct ProofQuestion {
@@ -128,7 +131,8 @@ struct ProofQuestion {
 };
 
 // Every write that had been acknowledged when the question with this tag came is at or below
-// `confirmed` (F3). With no tag, it only shows that the link works.
+// `confirmed`, or in a batch up to `confirmed_ts` (F3). With no tag, it only shows that the link
+// works.
 struct ProofAnswer {
   std::optional<int64_t> tag;
   Slot confirmed;
@@ -137,6 +141,7 @@ struct ProofAnswer {
   Duration spacing{};
   OptionalFields optional_fields;
   bool awaits_date = false;  // The leader's NodeShared::reads_await_date.
+  Timestamp confirmed_ts;
 };
 
 // These fail with kCorrupt unless a sound node could have sent the message.

@@ -13,10 +13,11 @@ void Proofs::Add(const Proof& proof) {
   queue.push_back(proof);
 }
 
-bool Proofs::Credit(Slot applied, Freshness& freshness) {
+bool Proofs::Credit(Slot applied, Timestamp applied_ts, Freshness& freshness) {
   bool changed = false;
   const auto credit = [&](const Proof& proof) {
     if (proof.slot > applied && !PLANTED_BUG("proof_credited_before_its_slot")) return false;
+    if (proof.ts > applied_ts && !PLANTED_BUG("proof_leaves_out_held_batches")) return false;
     changed |= freshness.Credit(proof);
     return true;
   };

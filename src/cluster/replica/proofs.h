@@ -7,14 +7,15 @@
 
 namespace varve {
 
-// Holds each proof until its slot has been applied, and then makes the View that fresh (F3).
+// Holds each proof until all that it names has been applied, and then makes the View that fresh
+// (F3).
 class Proofs {
  public:
   explicit Proofs(size_t most_waiting) : most_waiting_(most_waiting) {}
 
   void Add(const Proof& proof);
   // Says whether `freshness` changed.
-  bool Credit(Slot applied, Freshness& freshness);
+  bool Credit(Slot applied, Timestamp applied_ts, Freshness& freshness);
 
  private:
   size_t most_waiting_;

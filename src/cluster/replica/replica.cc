@@ -106,7 +106,7 @@ void Replica::SetClock(Epoch epoch, ClusterTime time, Instant at, Duration slack
 
 void Replica::Prove(const Proof& proof) {
   proofs_.Add(proof);
-  if (proofs_.Credit(applied_slot_, view_.freshness)) Publish();
+  if (proofs_.Credit(applied_slot_, view_.applied_ts(), view_.freshness)) Publish();
 }
 
 void Replica::SetOwnDate(OwnDate date) {
@@ -139,7 +139,7 @@ void Replica::Publish() {
   if (!view_.own_date && view_.state && view_.state->settings.deputies > 0) {
     view_.own_date = {.asked_at = kLongAgo};
   }
-  proofs_.Credit(applied_slot_, view_.freshness);
+  proofs_.Credit(applied_slot_, view_.applied_ts(), view_.freshness);
   views_.Publish(std::make_shared<const View>(view_));
 }
 
@@ -148,7 +148,7 @@ Status Replica::Apply(const Record& record, Instant read_at) {
   if (!confirmed_at_close_) confirmed_at_close_ = record.confirmed;
   const Slot confirmed = *confirmed_at_close_;
   ASSIGN_OR_RETURN(std::vector<Batch> batches, StopIfTooOld(environment_, assembler_.Add(record)));
-  for (Timestamp before = view_.applied_ts(); const Batch& batch : batches) {
+  for (Timestamp before = recorded_ts_; const Batch& batch : batches) {
     // A node that starts from a checkpoint reads on from the record after its cut.
     if (!CanFollow(batch, before) || (batch.cut && &batch != &batches.back())) {
       return MakeError(ErrorCode::kCorrupt, "{} holds a batch that cannot follow timestamp {}",
@@ -171,9 +171,11 @@ Status Replica::Apply(const Record& record, Instant read_at) {
     handlers_.on_new_epoch();
     return kOk;
   }
+  const Timestamp held_ts = view_.applied_ts();
   for (Batch& batch : batches) {
     if (!batch.standing) batch.standing = {ClosedBy(confirmed)};
-    ApplyBatch(batch, record.position, read_at);
+    if (batch.closed.ts > held_ts) ApplyBatch(batch, record.position, read_at);
+    recorded_ts_ = batch.closed.ts;
     view_.last_batch = {record.position.epoch, record.position.slot};
     if (batch.checkpoint && batch.checkpoint->id > view_.committed_checkpoint.id) {
       view_.committed_checkpoint = *batch.checkpoint;
@@ -181,7 +183,32 @@ Status Replica::Apply(const Record& record, Instant read_at) {
     }
   }
   Publish();
-  for (const Batch& batch : batches) Report(batch);
+  for (const Batch& batch : batches) {
+    if (batch.closed.ts > held_ts) Report(batch);
+  }
+  // The record of a batch that is damaged will bring it again.
+  std::ignore = ApplyHeld();
+  return kOk;
+}
+
+Status Replica::OfferHeld(HeldBatch batch) {
+  early_.Add({std::move(batch), Now()});
+  return ApplyHeld();
+}
+
+Status Replica::ApplyHeld() {
+  while (const auto pushed = early_.TakeNext(view_.applied_ts())) {
+    const HeldBatch& held = pushed->batch;
+    if (held.end.epoch != view_.leadership->epoch) continue;
+    ASSIGN_OR_RETURN(Batch batch, StopIfTooOld(environment_, DecodeBatch(held.encoded, held.end)));
+    if (!CanFollow(batch, held.after) || !batch.standing || held.end.slot <= applied_slot_) {
+      return MakeError(ErrorCode::kCorrupt, "a pushed batch cannot follow timestamp {}",
+                       held.after);
+    }
+    ApplyBatch(batch, held.end, pushed->at);
+    Publish();
+    Report(batch);
+  }
   return kOk;
 }
 
@@ -360,6 +387,13 @@ Task<Status> Replica::LoadCommitted() {
 
 Status Replica::MoveTo(const CheckpointPtr& checkpoint, const Root& root) {
   if (view_.checkpoint && root.cut_slot <= applied_slot_) return Adopt(checkpoint);
+  const Cut& cut = checkpoint->manifest().cut;
+  // A jump would take back the held batches after the cut.
+  if (view_.checkpoint && cut.time.ts <= view_.applied_ts() &&
+      !PLANTED_BUG("jump_undoes_held_batches")) {
+    SkipRecords(cut, root);
+    return Adopt(checkpoint);
+  }
   Jump(checkpoint, root);
   return kOk;
 }
@@ -378,18 +412,23 @@ Status Replica::Adopt(const CheckpointPtr& checkpoint) {
   return kOk;
 }
 
+void Replica::SkipRecords(const Cut& cut, const Root& root) {
+  applied_slot_ = cut.slot;
+  recorded_ts_ = cut.time.ts;
+  assembler_ = {};
+  confirmed_at_close_.reset();
+  view_.last_batch = {cut.leadership.epoch, cut.slot};
+  tailer_.Restart(root, cut.leadership.epoch);
+}
+
 void Replica::Jump(const CheckpointPtr& checkpoint, const Root& root) {
   const bool first = !view_.checkpoint;
   const Cut& cut = checkpoint->manifest().cut;
-  applied_slot_ = cut.slot;
-  assembler_ = {};
-  confirmed_at_close_.reset();
+  SkipRecords(cut, root);
   view_.late = LateBatches(cut.time.ts);
-  tailer_.Restart(root, cut.leadership.epoch);
   handlers_.on_stamp(cut.time);
   view_.applied = cut.time;
   view_.applied_by = Now();
-  view_.last_batch = {cut.leadership.epoch, cut.slot};
   *view_.undated = {{.closed = cut.time,
                      .read_at = view_.applied_by,
                      .epoch = cut.leadership.epoch,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/async.h"
+#include "cluster/replica/early_batches.h"
 #include "cluster/replica/environment.h"
 #include "cluster/replica/proofs.h"
 #include "flow/tuning.h"
@@ -48,10 +49,16 @@ class Replica {
   // Spares the pickup of this checkpoint from reading its manifest back.
   void Prepare(CheckpointPtr checkpoint) { prepared_ = std::move(checkpoint); }
 
+  // Takes a batch that the leader's panel has confirmed, and applies it as soon as all before it
+  // have been. Fails if no leader could have made it.
+  Status OfferHeld(HeldBatch batch);
+
   Tailer& tailer() { return tailer_; }
   // The newest View, with any changes that await the next one.
   const View& view() const { return view_; }
   Slot applied_slot() const { return applied_slot_; }
+  // The last batch of the records up to that slot. The View may have later ones (H2).
+  Timestamp recorded_ts() const { return recorded_ts_; }
   // True while the committed checkpoint cannot be loaded.
   bool pickup_failing() const { return pickup_failing_; }
   // True while ingest must not grow until a pickup prunes it (W7).
@@ -82,6 +89,8 @@ class Replica {
   };
 
   Status Apply(const Record& record, Instant read_at);
+  // Applies the held batches whose turn has come.
+  Status ApplyHeld();
   // The newest undated batch that ends at or before this slot.
   Timestamp ClosedBy(Slot slot) const;
   // `end` is the record in which the batch ends. Nothing is published.
@@ -99,6 +108,8 @@ class Replica {
   Task<Result<Rooted>> LoadNewest();
   Status MoveTo(const CheckpointPtr& checkpoint, const Root& root);
   Status Adopt(const CheckpointPtr& checkpoint);
+  // Goes on after the checkpoint's cut, in the log alone.
+  void SkipRecords(const Cut& cut, const Root& root);
   void Jump(const CheckpointPtr& checkpoint, const Root& root);
   void Prune(CheckpointPtr checkpoint, size_t covered_generations);
 
@@ -111,6 +122,8 @@ class Replica {
   View view_;
   Generation* open_generation_ = nullptr;
   Slot applied_slot_;
+  Timestamp recorded_ts_;
+  EarlyBatches early_{tuning_.queue_bytes};
   BatchAssembler assembler_;
   // What the first record of the batch that is being assembled said was confirmed.
   std::optional<Slot> confirmed_at_close_;

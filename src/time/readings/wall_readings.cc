@@ -165,7 +165,7 @@ std::optional<Stamping> WallReadings::Close(Timestamp first, Timestamp last, Wal
   return Stamping{first, last, lead};
 }
 
-void WallReadings::Confirm(WallReading now) {
+Timestamp WallReadings::Confirm(WallReading now) {
   Note(now);
   bool follows_commit = false;
   // Later batches cannot take effect before this one, and may be dated without a confirmation.
@@ -187,12 +187,18 @@ void WallReadings::Confirm(WallReading now) {
       late_.push_back({batch.last, delay});
     }
   }
+  const Timestamp closed_on = unconfirmed_.front().date;
   unconfirmed_.pop_front();
+  return closed_on;
 }
 
 void WallReadings::HearStore(Timestamp date, Duration resolution, WallReading now) {
   if (unconfirmed_.empty()) return;  // Such a date may be from before a freeze.
-  const Timestamp asked = unconfirmed_.front().date;
+  HearStore(date, resolution, unconfirmed_.front().date, now);
+}
+
+void WallReadings::HearStore(Timestamp date, Duration resolution, Timestamp asked,
+                             WallReading now) {
   const Duration tolerance = Tolerance(Elapsed(last_.at, now.at));
   dispute_left_ -= std::min(
       {Elapsed(std::exchange(store_heard_at_, now.at), now.at), kMostPerReading, dispute_left_});

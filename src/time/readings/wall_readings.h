@@ -41,13 +41,15 @@ class WallReadings {
   // A batch with commits in [first, last) is closed, and the cluster's clock says `last`. Gives
   // what to log with it for a successor, unless this clock is disputed.
   std::optional<Stamping> Close(Timestamp first, Timestamp last, WallReading now);
-  // The oldest unconfirmed batch is about to be acknowledged.
-  void Confirm(WallReading now);
+  // The oldest unconfirmed batch is about to be acknowledged. Gives the date of its close.
+  Timestamp Confirm(WallReading now);
   // To log with the next batch, since a record's date does not show when it took effect.
   std::vector<LateConfirmation> TakeLateConfirmations() { return std::exchange(late_, {}); }
 
   // The store gave this date, which may be early by `resolution`, for a record of that batch.
   void HearStore(Timestamp date, Duration resolution, WallReading now);
+  // The same for a record that was sent after this clock had said `asked`.
+  void HearStore(Timestamp date, Duration resolution, Timestamp asked, WallReading now);
   // Most nodes' clocks lead this one by `lead`, by readings that are at most `age` old.
   void HearNodes(Lead lead, Duration age, WallReading now);
   Duration disputed_for() const {

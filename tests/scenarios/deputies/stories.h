@@ -10,7 +10,10 @@ class DeputiesTest : public testing::Test {
  protected:
   static constexpr Duration kStoreTime = 20ms;
 
-  DeputiesTest() {
+  explicit DeputiesTest(bool has_seat_logs = false)
+      : cluster_({.nodes = 5,
+                  .settings = {.retention = 1h, .checkpoint_interval = 1h, .deputies = 2},
+                  .node = {.has_seat_log = has_seat_logs, .trust_clock = false}}) {
     cluster_.store().conditions().least_latency = kStoreTime;
     cluster_.store().conditions().most_latency = kStoreTime;
     AwaitPanel();
@@ -61,9 +64,7 @@ class DeputiesTest : public testing::Test {
     }
   }
 
-  TestCluster cluster_{{.nodes = 5,
-                        .settings = {.retention = 1h, .checkpoint_interval = 1h, .deputies = 2},
-                        .node = {.trust_clock = false}}};
+  TestCluster cluster_;
   std::vector<TestNode*> seated_;
   std::vector<TestNode*> others_;
 };

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/optional_fields.h"
+#include "log/record.h"
+
+namespace varve {
+
+// A batch that a durable panel has confirmed, ahead of its record (H2).
+struct HeldBatch {
+  LogPosition end;  // The record that will end it.
+  Timestamp after;  // When the batch before it was closed.
+  Timestamp closed;
+  Bytes encoded;
+  OptionalFields optional_fields;
+};
+
+}  // namespace varve
