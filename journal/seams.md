@@ -21,12 +21,7 @@ Nineteen files named the space of tokens, and `Tree::runs` took any space but th
 **Cost.** `layers_bench` with 100,000 rows, which ingests, reads and scans, ran 21.785 billion instructions before and 21.802 billion after: 0.08% more.
 That is one run of each under Callgrind. The machine was too busy to time them.
 
-## What expiry must still do
-
-- A scan under `KEYSONLY` does not decompress payloads, so it cannot see a header.
-- `KeyState` is gathered at one timestamp and judged at a later one, so it must carry the deadline.
-- The gaps of scans, and `KeyTree::NoteArrival`, take a key to be absent only from a delete on.
-- `backup` and `export` read over RESP, which shows no header.
+[Expiry](expiry.md) has since used all five.
 
 ## The end of the log
 

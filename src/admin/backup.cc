@@ -103,6 +103,7 @@ std::string LastKey(const Tree& tree) {
 struct Stage {
   bool is_first = true;  // In this process.
   Duration length{};
+  FormatNumber format = 0;  // The cluster's.
   bool in_little_room = false;
 };
 
@@ -125,7 +126,7 @@ Task<Status> Upload(client::Client& client, const Checkpoint& last, Timestamp ti
   Manifest uploading = next;
   uploading.closed_job_ticket = ticket;
   TreeWriter writer(last.storage(), std::move(uploading));
-  ChangeCopier copier(client, next.cut.time.ts, last, writer, tally);
+  ChangeCopier copier(client, stage.format, next.cut.time.ts, last, writer, tally);
   CO_ASSIGN_OR_RETURN(const bool finished, co_await CopyStage(copier, last.manifest(), stage));
   if (!finished) next.cut.state.pins.clear();
   CO_ASSIGN_OR_RETURN(const auto written,
@@ -266,7 +267,7 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
 
   CO_ASSIGN_OR_RETURN(Backups backups, co_await ResumeOrStartOver(client, ts, before));
   CopyTally tally;
-  for (Stage stage{.length = options.save_every};; stage.is_first = false) {
+  for (Stage stage{.length = options.save_every, .format = format};; stage.is_first = false) {
     CO_ASSIGN_OR_RETURN(backups, co_await RunStage(client, request, backups, stage, tally));
     if (CountOf(backups) > 0) break;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/offline_tree.h"
+#include "layers/check_format.h"
 
 namespace varve {
 namespace {
@@ -15,9 +16,10 @@ constexpr size_t kFetchesAtOnce = 8;
 
 }  // namespace
 
-ChangeCopier::ChangeCopier(client::Client& client, Timestamp ts, const Checkpoint& last,
-                           TreeWriter& writer, CopyTally& tally)
+ChangeCopier::ChangeCopier(client::Client& client, FormatNumber format, Timestamp ts,
+                           const Checkpoint& last, TreeWriter& writer, CopyTally& tally)
     : client_(client),
+      with_expiries_(HasExpiry(format)),
       ts_(ts),
       last_ts_(last.cut_ts()),
       writer_(writer),
@@ -31,7 +33,10 @@ ChangeCopier::ChangeCopier(client::Client& client, Timestamp ts, const Checkpoin
 
 Task<Status> ChangeCopier::CopyChangesUpTo(std::string key) {
   client::Scan scan(client_, ts_,
-                    {.to = std::move(key), .keys_only = true, .page_rows = kPageRows});
+                    {.to = std::move(key),
+                     .keys_only = true,
+                     .page_rows = kPageRows,
+                     .with_expiries = with_expiries_});
   while (!scan.done()) {
     CO_ASSIGN_OR_RETURN(client::Page page, co_await NextPage(scan));
     CO_RETURN_IF_ERROR(co_await CopyChanges(std::move(page)));
@@ -41,7 +46,9 @@ Task<Status> ChangeCopier::CopyChangesUpTo(std::string key) {
 }
 
 Task<Result<bool>> ChangeCopier::CopyAllAfter(std::string key, Instant pause_at) {
-  client::Scan scan(client_, ts_, {.after = std::move(key), .page_rows = kPageRows});
+  client::Scan scan(
+      client_, ts_,
+      {.after = std::move(key), .page_rows = kPageRows, .with_expiries = with_expiries_});
   for (bool pauses = false; !scan.done() && !pauses;) {
     CO_ASSIGN_OR_RETURN(client::Page page, co_await NextPage(scan));
     // The last key that was copied says where to go on.
@@ -77,7 +84,7 @@ Task<Status> ChangeCopier::CopyChanges(client::Page page) {
       if (unchanged) continue;
     }
     CO_RETURN_IF_ERROR(CheckIsNew(row));
-    changes_.push_back({std::string(row.key)});
+    changes_.push_back({.key = std::string(row.key), .expires_ts = row.expires_ts});
   }
   co_return co_await WriteChanges();
 }
@@ -172,7 +179,7 @@ Result<RowBatch> ChangeCopier::ToRows(std::span<const Change> changes, Bytes rep
       batch.rows.push_back({key, ts_, RowKind::kDelete});
     } else {
       reader.ExpectArray(2);
-      Add({key, reader.Text(), {reader.Integer()}}, batch);
+      Add({key, reader.Text(), {reader.Integer()}, change.expires_ts}, batch);
     }
   }
   RETURN_IF_ERROR(reader.Finish());
@@ -180,7 +187,10 @@ Result<RowBatch> ChangeCopier::ToRows(std::span<const Change> changes, Bytes rep
 }
 
 void ChangeCopier::Add(const client::Row& row, RowBatch& batch) {
-  batch.rows.push_back({row.key, row.version, RowKind::kInline, row.value});
+  const std::string header = HeaderOf(row.expires_ts, {});
+  batch.rows.push_back(
+      {row.key, row.version, KindOf(header, /*is_pointer=*/false),
+       header.empty() ? row.value : batch.Copy(PayloadOf(header, std::string(row.value)))});
   ++counts_.copied_rows;
   counts_.copied_bytes += row.key.size() + row.value.size();
 }

@@ -30,9 +30,9 @@ struct CopyTally {
 // keys and versions side by side, and fetches only the values that changed.
 class ChangeCopier {
  public:
-  // The arguments must outlive it. It adds to `tally`.
-  ChangeCopier(client::Client& client, Timestamp ts, const Checkpoint& last, TreeWriter& writer,
-               CopyTally& tally);
+  // The arguments must outlive it. It adds to `tally`. `format` is the cluster's.
+  ChangeCopier(client::Client& client, FormatNumber format, Timestamp ts, const Checkpoint& last,
+               TreeWriter& writer, CopyTally& tally);
 
   // Both fail with kInvalid if the rows cannot have come about since the last backup. An empty key
   // is no bound.
@@ -44,6 +44,7 @@ class ChangeCopier {
   struct Change {
     std::string key;
     bool deleted = false;
+    Timestamp expires_ts;
   };
 
   // Some changes, and the reply that has their values.
@@ -69,6 +70,7 @@ class ChangeCopier {
   void Add(const client::Row& row, RowBatch& batch);
 
   client::Client& client_;
+  bool with_expiries_;
   Timestamp ts_;
   Timestamp last_ts_;
   TreeWriter& writer_;

@@ -12,6 +12,7 @@
 #include "admin/claim.h"
 #include "admin/offline_tree.h"
 #include "admin/overlap.h"
+#include "admin/timers.h"
 #include "admin/tree_writer.h"
 #include "base/limits.h"
 #include "client/progress_bar.h"
@@ -112,6 +113,7 @@ Task<Result<RowBatch>> WithValues(const Storage& storage, StoredRows stored) {
 struct Copied {
   uint64_t rows = 0;
   std::optional<std::string> last_key;
+  bool some_expire = false;
 };
 
 // Goes on after the rows that are `copied`.
@@ -124,7 +126,9 @@ Task<Status> CopyRest(const Checkpoint& backups, Timestamp ts, TreeWriter& write
     if (cursor->done() || batches.due()) {
       CO_ASSIGN_OR_RETURN(RowBatch batch, co_await batches.Next());
       if (batch.rows.empty()) continue;
-      copied = {copied.rows + batch.rows.size(), std::string(batch.rows.back().key)};
+      const auto expires = [](const RowView& row) { return row.expires_ts() != Timestamp{}; };
+      copied = {copied.rows + batch.rows.size(), std::string(batch.rows.back().key),
+                copied.some_expire || std::ranges::any_of(batch.rows, expires)};
       progress.Add(batch.rows.size());
       CO_RETURN_IF_ERROR(co_await writer.Add(std::move(batch)));
     } else {
@@ -137,12 +141,12 @@ Task<Status> CopyRest(const Checkpoint& backups, Timestamp ts, TreeWriter& write
 }
 
 // A backup that ends meanwhile may move the rows to other objects, and delete those being read.
-Task<Result<uint64_t>> CopyRows(std::shared_ptr<const Checkpoint> backups, Timestamp ts,
-                                TreeWriter& writer) {
+Task<Result<Copied>> CopyRows(std::shared_ptr<const Checkpoint> backups, Timestamp ts,
+                              TreeWriter& writer) {
   client::ProgressBar progress("restore", "rows", 0);
   for (Copied copied;;) {
     const Status status = co_await CopyRest(*backups, ts, writer, copied, progress);
-    if (status.ok()) co_return copied.rows;
+    if (status.ok()) co_return copied;
     const Result<Backups> newest = co_await LoadBackups(backups->storage());
     if (!newest.ok() || newest->checkpoint->id() == backups->id()) co_return status.error();
     backups = newest->checkpoint;
@@ -225,8 +229,11 @@ Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Stor
 
   const OfflineStorage storage(owned, identity.id);
   TreeWriter writer(storage.get(), {.closed_job_ticket = at});
-  CO_ASSIGN_OR_RETURN(const uint64_t rows, co_await CopyRows(source.checkpoint, at, writer));
-  CO_ASSIGN_OR_RETURN(const auto restored, co_await writer.Finish());
+  CO_ASSIGN_OR_RETURN(const Copied copied, co_await CopyRows(source.checkpoint, at, writer));
+  CO_ASSIGN_OR_RETURN(auto restored, co_await writer.Finish());
+  if (copied.some_expire) {
+    CO_ASSIGN_OR_RETURN(restored, co_await WithTimers(restored, at));
+  }
   CO_RETURN_IF_ERROR(co_await CheckRoomToLead(owned));
   const Cut& newest = source.checkpoint->manifest().cut;
   const Duration old_lead = options.backup_clock_was_slow ? 0s : newest.time.gained;
@@ -245,7 +252,7 @@ Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Stor
   CO_RETURN_IF_ERROR(co_await WriteFirstRoot(owned, identity.id, newest.state.settings, at, at,
                                              restored->manifest().tree, reached, std::move(rounds),
                                              newest.state.format, site));
-  co_return RestoreReport{at, rows};
+  co_return RestoreReport{at, copied.rows};
 }
 
 }  // namespace varve

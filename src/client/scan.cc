@@ -19,16 +19,17 @@ void ReadHead(ReplyReader& reader, Page& page) {
 
 }  // namespace
 
-Result<Page> ParsePage(Bytes reply) {
+Result<Page> ParsePage(Bytes reply, bool with_expiries) {
   Page page{.reply = std::move(reply)};
   ReplyReader reader(page.reply.view());
   ReadHead(reader, page);
   page.rows.resize(reader.Array());
   for (Row& row : page.rows) {
-    reader.ExpectArray(3);
+    reader.ExpectArray(with_expiries ? 4 : 3);
     row.key = reader.Text();
     row.value = reader.TextOrNil().value_or("");
     row.version = {reader.Integer()};
+    if (with_expiries) row.expires_ts = {reader.Integer()};
   }
   RETURN_IF_ERROR(reader.Finish());
   return page;
@@ -57,6 +58,7 @@ Request Scan::MakeRequest(const std::optional<std::string>& past, size_t rows) c
   if (rest.reverse) request.emplace_back("REV");
   request.insert(request.end(), {"LIMIT", fmt::to_string(rows)});
   if (rest.keys_only) request.emplace_back("KEYSONLY");
+  if (rest.with_expiries) request.emplace_back("WITHEXPIRES");
   return request;
 }
 
@@ -84,7 +86,7 @@ Task<Result<Page>> Scan::Next() {
   if (asked_) co_await Yield();  // Lets the request leave before the page takes the thread.
 
   CO_ASSIGN_OR_RETURN(Bytes reply, co_await asked->reply);
-  CO_ASSIGN_OR_RETURN(Page page, ParsePage(std::move(reply)));
+  CO_ASSIGN_OR_RETURN(Page page, ParsePage(std::move(reply), options_.with_expiries));
   done_ = !page.next;
   if (page.next) past_ = *page.next;
   co_return page;

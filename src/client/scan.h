@@ -21,12 +21,15 @@ struct ScanOptions {
   bool keys_only = false;
   // The most in one page. By default, enough for rows of a few hundred bytes to fill one.
   size_t page_rows = 16'000;
+  // Only for a cluster in format 4, since release 0.4.0 would refuse it.
+  bool with_expiries = false;
 };
 
 struct Row {
   std::string_view key;
   std::string_view value;  // Empty under keys_only.
   Timestamp version;
+  Timestamp expires_ts;  // Zero for never, or if it was not asked for.
 };
 
 struct Page {
@@ -36,7 +39,7 @@ struct Page {
   std::vector<Row> rows;
 };
 
-Result<Page> ParsePage(Bytes reply);
+Result<Page> ParsePage(Bytes reply, bool with_expiries = false);
 
 // The rows at one timestamp, which the caller should pin. It asks for each page as soon as the one
 // before begins to arrive, and goes on at another node if this one fails. Pages grow while the

@@ -28,4 +28,6 @@ inline Status RequireFormat4(FormatNumber format, std::string_view feature) {
                    feature, format);
 }
 
+inline bool HasExpiry(FormatNumber format) { return RequireFormat4(format, "expiry").ok(); }
+
 }  // namespace varve

@@ -32,11 +32,12 @@ Status CheckCondition(const Commit& commit, const Op& op, const KeyState& key) {
                                 key.present ? "written" : "deleted", key.changed_ts, read_at));
   }
   if (op.kind == OpKind::kInsert && key.present) return Conflict(op, key, "already exists");
-  if ((op.kind == OpKind::kUpdate || op.kind == OpKind::kDelete) && !key.present) {
+  const bool needs_key =
+      op.kind == OpKind::kUpdate || op.kind == OpKind::kDelete || op.if_version == kAnyVersion;
+  if (needs_key && !key.present) {
     return Conflict(op, key, "is absent");
   }
-  if (op.if_version == kAnyVersion ? !key.present
-                                   : op.if_version && *op.if_version != key.version()) {
+  if (op.if_version && op.if_version != kAnyVersion && op.if_version != key.version()) {
     return Conflict(op, key, fmt::format("is not at version {}", *op.if_version));
   }
   return kOk;

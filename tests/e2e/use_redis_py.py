@@ -28,3 +28,10 @@ assert db.config_get("retention") == {"retention": "10m"}
 assert db.info()["varve_role"] == "follower"
 assert db.command()["get"]["arity"] == 2
 assert db.getdel(a) == b"6"
+
+# Releasing a lock takes a script, so this one is left to time out.
+assert db.lock(a, timeout=1000).acquire(blocking=False)
+assert not db.lock(a).acquire(blocking=False)
+assert 900 < db.ttl(a) <= 1000
+assert db.pexpire(a, 1)
+assert db.lock(a, timeout=1).acquire(blocking_timeout=60)

@@ -78,6 +78,19 @@ TEST(WritePlans, MsetKeepsTheLastValueOfAKey) {
   EXPECT_EQ(commit.ops[0].value.view(), "2");
 }
 
+TEST(WritePlans, GiveEachOpItsOwnExpiry) {
+  const Commit commit =
+      Plan("COMMIT PUT a 1 INSERT b 2 EX 3 PEXPIREAT c 4 UPDATE d 5 EXPIRES 6 DEL e")->commit;
+  EXPECT_THAT(commit.expiries, testing::ElementsAre(std::nullopt, Expiry::After(3s),
+                                                    Expiry::At({4'000}), Expiry::At({6})));
+  EXPECT_EQ(commit.ops.size(), 5);
+}
+
+TEST(WritePlans, TakeTheFurthestExpiryThatRedisDoes) {
+  const Expiry expiry = Plan("PEXPIREAT k 9223372036854775807")->commit.expiries[0].value();
+  EXPECT_GT(expiry.Resolve({}, {}), kLatestExpiry - 1s);
+}
+
 TEST(WritePlans, SayWhatIsWrong) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"PUT k", "wrong number of arguments for 'put'"},
@@ -88,7 +101,14 @@ TEST(WritePlans, SayWhatIsWrong) {
       {"DELETE k TOKEN ''", "1 to 64 bytes"},
       {"COMMIT TOKEN t", "at least one op"},
       {"COMMIT PUT k v INCR k", "syntax error at 'INCR'"},
-      {"SET k v EX 10", "expiry is not supported"},
+      {"SET k v EX 0", "invalid expire time in 'set'"},
+      {"SET k v EX 1 PX 1", "syntax error"},
+      {"PUT k v PX -1", "invalid expire time in 'put'"},
+      {"PUT k v EX 1 KEEPTTL", "syntax error at 'KEEPTTL'"},
+      {"DELETE k EX 1", "syntax error at 'EX'"},
+      {"COMMIT DEL k EX 1", "syntax error at 'EX'"},
+      {"COMMIT PUT k v EX", "ends before"},
+      {"EXPIRE k 1 SOON", "Unsupported option 'SOON'"},
       {"SET k v NX XX", "syntax error"},
       {"HSET k f v", "data types are not supported"},
       {R"("no\r\nsuch")", R"(unknown command 'no\r\nsuch')"},

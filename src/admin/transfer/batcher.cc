@@ -34,18 +34,35 @@ Status Check(const FileRow& row) {
   return kOk;
 }
 
-void Add(FileRow row, Batch& batch, Places& places) {
+// By the same places.
+using Expiries = absl::flat_hash_map<size_t, Timestamp>;
+
+void Add(FileRow row, Batch& batch, Places& places, Expiries& expiries) {
   if (batch.rows++ == 0) batch.first_line = row.line;
   batch.bytes += Size(row);
   if (const auto earlier = places.find(row.key); earlier != places.end()) {
     batch.ops[earlier->second] = std::move(row.value);
+    expiries.erase(earlier->second);
+    if (row.expires_ts != Timestamp{}) expiries[earlier->second] = row.expires_ts;
     return;
   }
   batch.ops.emplace_back("PUT");
   const std::string_view key = batch.ops.emplace_back(std::move(row.key));
   places.emplace(key, batch.ops.size());
+  if (row.expires_ts != Timestamp{}) expiries[batch.ops.size()] = row.expires_ts;
   batch.ops.push_back(std::move(row.value));
   batch.key_hashes.push_back(absl::Hash<std::string_view>()(key));
+}
+
+client::Request WithExpiries(client::Request ops, const Expiries& expiries) {
+  client::Request words;
+  for (size_t i = 0; i < ops.size(); ++i) {
+    words.push_back(std::move(ops[i]));
+    if (const auto expiry = expiries.find(i); expiry != expiries.end()) {
+      words.insert(words.end(), {"EXPIRES", fmt::to_string(expiry->second.value)});
+    }
+  }
+  return words;
 }
 
 }  // namespace
@@ -56,6 +73,7 @@ Batch Batcher::Next() {
   batch.ops.reserve(3 * (kBatchRows + 1));  // The keys never move, and a token fits too.
   Places places;
   places.reserve(kBatchRows);
+  Expiries expiries;
   const auto waits_until = std::chrono::steady_clock::now() + kBatchWait;
   const auto line_wait = [&] {
     return std::chrono::steady_clock::now() < waits_until ? kLineWait : 0ms;
@@ -66,7 +84,7 @@ Batch Batcher::Next() {
       if (batch.rows > 0 && batch.bytes + prefix_.size() + Size(row) > kBatchBytes) break;
       row.key.insert(0, prefix_);
       if (const Status fits = Check(row); fits.ok()) {
-        Add(std::move(row), batch, places);
+        Add(std::move(row), batch, places, expiries);
       } else {
         batch.end = fits;
       }
@@ -79,6 +97,7 @@ Batch Batcher::Next() {
       ReadLine();
     }
   }
+  if (!expiries.empty()) batch.ops = WithExpiries(std::move(batch.ops), expiries);
   batch.file_bytes = lines_.offset() - start;
   return batch;
 }

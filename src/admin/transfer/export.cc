@@ -8,6 +8,7 @@
 #include "admin/transfer/text.h"
 #include "base/async.h"
 #include "client/pin.h"
+#include "layers/check_format.h"
 #include "net/event_loop.h"
 
 namespace varve::transfer {
@@ -115,6 +116,10 @@ class RowWriter {
 Task<Result<ExportReport>> ExportPinned(client::Client& client, Timestamp ts, ExportOptions options,
                                         RowWriter& rows, client::ProgressBar* progress) {
   options.scan.page_rows = std::min<uint64_t>(options.scan.page_rows, options.limit);
+  if (options.json) {
+    CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
+    options.scan.with_expiries = HasExpiry(static_cast<FormatNumber>(info.Integer("varve_format")));
+  }
   client::Scan scan(client, ts, options.scan);
   EventLoop writer;  // Writes block, and must not hold up the pin's renewal or the next page.
   writer.Start("writer");

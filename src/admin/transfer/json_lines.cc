@@ -14,6 +14,7 @@ namespace varve::transfer {
 namespace {
 
 constexpr std::string_view kBase64Suffix = "_base64";
+constexpr std::string_view kExpires = "expires";
 constexpr std::string_view kVersionLabel = R"(,"version":)";
 
 // Bytes with a NUL are rarely text, and as escapes they would take six times the room.
@@ -35,7 +36,14 @@ class RowHandler : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowHan
     return value || Refuse(R"(the object has no "value")");
   }
   bool StartArray() { return RefuseValue(); }
-  bool Default() { return target_ == nullptr || RefuseValue(); }
+  bool Default() { return (target_ == nullptr && name_ != kExpires) || RefuseValue(); }
+  bool Uint(unsigned number) { return Uint64(number); }
+  bool Uint64(uint64_t number) {
+    if (name_ != kExpires) return Default();
+    if (number == 0 || number > INT64_MAX) return RefuseValue();
+    expires_ts = {static_cast<int64_t>(number)};
+    return true;
+  }
 
   bool Key(const char* text, size_t size, bool /*copy*/) {
     name_.assign(text, size);
@@ -45,13 +53,13 @@ class RowHandler : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowHan
     if (stem == "key") target_ = &key;
     if (stem == "value") target_ = &value;
     if (target_ != nullptr) return !*target_ || Refuse(fmt::format("the {} is given twice", stem));
-    return name_ == "version" ||
+    return name_ == "version" || name_ == kExpires ||
            Refuse(
                fmt::format(R"(a row has the fields "key" and "value", but not {})", Quoted(name_)));
   }
 
   bool String(const char* text, size_t size, bool /*copy*/) {
-    if (target_ == nullptr) return true;
+    if (target_ == nullptr) return Default();
     if (name_.ends_with(kBase64Suffix)) {
       return absl::Base64Unescape({text, size}, &target_->emplace()) ||
              Refuse(fmt::format(R"("{}" is not base64)", name_));
@@ -62,6 +70,7 @@ class RowHandler : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowHan
 
   std::optional<std::string> key;
   std::optional<std::string> value;
+  Timestamp expires_ts;
   std::string refusal;
 
  private:
@@ -70,6 +79,8 @@ class RowHandler : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowHan
     return false;
   }
   bool RefuseValue() {
+    if (name_ == kExpires)
+      return Refuse(R"("expires" must be a timestamp: microseconds since 1970)");
     return Refuse(
         fmt::format(R"("{}" must be a {})", name_, target_ == nullptr ? "number" : "string"));
   }
@@ -88,6 +99,7 @@ void AppendJsonLine(std::string& out, const client::Row& row, bool keys_only) {
     out += ',';
     AppendField(out, "value", row.value);
   }
+  if (row.expires_ts != Timestamp{}) out += fmt::format(R"(,"{}":{})", kExpires, row.expires_ts);
   out.append(kVersionLabel).append(fmt::format_int(row.version.value).c_str()).append("}\n");
 }
 
@@ -106,7 +118,7 @@ Status JsonLinesParser::Parse(std::string_view text, uint64_t line, FileRows& ro
   rapidjson::StringStream stream(text.data());  // NOLINT(*-stringview-data-usage)
   const rapidjson::ParseResult result = rapidjson::Reader().Parse(stream, handler);
   if (!result.IsError()) {
-    rows.push_back({*std::move(handler.key), *std::move(handler.value), line});
+    rows.push_back({*std::move(handler.key), *std::move(handler.value), line, handler.expires_ts});
     NoteMark(text);
     last_line_ = line;
     return kOk;

@@ -1,5 +1,6 @@
 // Rows as JSON Lines: {"key":"shipment/7","value":"loaded","version":1799148221123456}. Bytes that
-// are not text go in "key_base64" or "value_base64" instead.
+// are not text go in "key_base64" or "value_base64" instead. A row that expires has "expires", a
+// timestamp, before its version.
 #pragma once
 
 #include <string>

@@ -6,13 +6,15 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/types.h"
 
 namespace varve::transfer {
 
 struct FileRow {
   std::string key;
   std::string value;
-  uint64_t line = 0;  // Where it starts.
+  uint64_t line = 0;     // Where it starts.
+  Timestamp expires_ts;  // Zero for never.
 };
 
 using FileRows = std::deque<FileRow>;

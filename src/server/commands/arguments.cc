@@ -161,10 +161,14 @@ Status TakeRangeBound(Arguments& arguments, KeyRange& range) {
   return kOk;
 }
 
-Result<RangeQuery> ParseRange(const Request& request, bool paged) {
+Result<RangeQuery> ParseRange(const Request& request, bool paged, bool* with_expiries) {
   RangeQuery query;
   for (Arguments arguments(request, 2); !arguments.done();) {
-    RETURN_IF_ERROR(TakeRangeOption(arguments, paged, query));
+    if (with_expiries != nullptr && arguments.Take("withexpires")) {
+      *with_expiries = true;
+    } else {
+      RETURN_IF_ERROR(TakeRangeOption(arguments, paged, query));
+    }
   }
   return query;
 }

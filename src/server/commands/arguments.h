@@ -69,7 +69,8 @@ void UnwrapDeadline(Request& request);
 
 // Steps over one of RANGE's bounds, and fails if something else is next.
 Status TakeRangeBound(Arguments& arguments, KeyRange& range);
-// RANGE's options from the third word on. Without `paged`, only its bounds.
-Result<RangeQuery> ParseRange(const Request& request, bool paged);
+// RANGE's options from the third word on. Without `paged`, only its bounds. It takes
+// WITHEXPIRES only if it has somewhere to say so.
+Result<RangeQuery> ParseRange(const Request& request, bool paged, bool* with_expiries = nullptr);
 
 }  // namespace varve::resp

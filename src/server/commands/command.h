@@ -110,6 +110,7 @@ std::span<const CommandSpec> WriteCommands();
 std::span<const CommandSpec> AdminCommands();
 std::span<const CommandSpec> PlainReadCommands();
 std::span<const CommandSpec> PlainWriteCommands();
+std::span<const CommandSpec> LifetimeCommands();
 std::span<const CommandSpec> MultiCommands();
 std::span<const CommandSpec> ConnectionCommands();
 std::span<const CommandSpec> InspectionCommands();

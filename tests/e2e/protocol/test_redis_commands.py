@@ -24,6 +24,20 @@ TEMPLATES = """
 """
 
 
+# Each time is absolute and far off, or else past, so that no reply depends on a clock.
+SECONDS = [4_000_000_000, 4_000_000_001, 5_000_000_000]
+MILLIS = [4_000_000_000_000, 4_000_000_000_499, 4_000_000_000_500]
+BAD_TIMES = [0, -5, "x", 2**63 - 1]
+EXPIRY_TEMPLATES = """
+    GET K, EXISTS K K, PEXPIRETIME K, PEXPIRETIME K, PEXPIRETIME K, EXPIRETIME K, PERSIST K,
+    SET K V, SET K V O, SET K V EXAT F, SET K V EXAT F O, SET K V O PXAT M, SET K V EXAT F PXAT M,
+    SET K V EX B, SETEX K B V, PSETEX K B V, SET K V EXAT, MSET K V K V, SETNX K V, INCR K, INCR K,
+    EXPIREAT K T, EXPIREAT K T C, EXPIREAT K T C, PEXPIREAT K M C C, EXPIRE K B, PEXPIRE K B C,
+    GETEX K, GETEX K PERSIST, GETEX K EXAT T, GETEX K PXAT M, GETEX K EX B, GETEX K KEEPTTL,
+    DEL K, GETDEL K, MULTI, MULTI, MULTI, EXEC, EXEC, WATCH K
+"""
+
+
 @pytest.fixture(scope="module")
 def redis_port(tmp_path_factory):
     directory = tmp_path_factory.mktemp("redis")
@@ -39,14 +53,19 @@ def redis_port(tmp_path_factory):
                 server.kill()
 
 
-def random_command(draw, key):
+def random_command(draw, key, templates):
     blanks = {
         "K": [key + name for name in (b"a", b"b", b"c")],
         "V": VALUES,
         "N": OFFSETS,
         "O": ["NX", "XX", "GET", "get", "KEEPTTL", "NONSENSE"],
+        "T": [*SECONDS, 1, 0, "x"],
+        "F": SECONDS,
+        "M": MILLIS,
+        "B": BAD_TIMES,
+        "C": ["NX", "XX", "GT", "lt"],
     }
-    template = draw.choice(TEMPLATES.split(",")).split()
+    template = draw.choice(templates.split(",")).split()
     return [draw.choice(blanks.get(word, [word])) for word in template]
 
 
@@ -68,10 +87,11 @@ def scan(db, *options):
     return keys
 
 
+@pytest.mark.parametrize("templates", [TEMPLATES, EXPIRY_TEMPLATES], ids=["plain", "expiry"])
 @pytest.mark.parametrize("protocol", [2, 3])
 @pytest.mark.parametrize("seed", range(3))
 def test_random_commands_get_the_same_bytes_as_from_redis(
-    shared_cluster, redis_port, connect, key, protocol, seed
+    shared_cluster, redis_port, connect, key, protocol, seed, templates
 ):
     draw = random.Random(f"{seed}/{protocol}")
     pairs = [(connect(node), connect(redis_port)) for node in shared_cluster.nodes]
@@ -80,11 +100,24 @@ def test_random_commands_get_the_same_bytes_as_from_redis(
     in_multi = set()
     for _ in range(400):
         ours, theirs = draw.choice(pairs)
-        commands = [random_command(draw, key) for _ in range(draw.randint(1, 6))]
+        commands = [random_command(draw, key, templates) for _ in range(draw.randint(1, 6))]
         commands = list(without_watch_inside_multi(commands, ours, in_multi))
         ours.transcript, theirs.transcript = bytearray(), bytearray()
         assert ours.pipeline(*commands) == theirs.pipeline(*commands), commands
         assert ours.transcript == theirs.transcript, commands
+
+
+def test_transactions_that_write_before_they_read_change_expiries_as_redis_does(
+    db, redis_port, connect, key
+):
+    """A transaction with a large value does so at once, and any other after a conflict."""
+    draw, theirs = random.Random(1), connect(redis_port)
+    templates = EXPIRY_TEMPLATES[: EXPIRY_TEMPLATES.index(", MULTI")]
+    ends = [(read, key + name) for name in (b"a", b"b", b"c") for read in ("GET", "PEXPIRETIME")]
+    for _ in range(40):
+        steps = [random_command(draw, key, templates) for _ in range(draw.randint(1, 8))]
+        commands = [["MULTI"], ("SET", key, bytes(2**20)), *steps, ["EXEC"], *ends]
+        assert db.pipeline(*commands) == theirs.pipeline(*commands), steps
 
 
 def test_scan_matches_the_same_keys_as_redis(db, redis_port, connect):
@@ -167,6 +200,18 @@ def test_racing_transactions_on_hot_counters_all_commit_in_some_order(shared_clu
     ]
 
 
+def test_racing_rate_limiters_each_count_and_only_the_first_sets_the_expiry(
+    shared_cluster, connect, key
+):
+    steps = [("INCR", key), ("EXPIRE", key, 1000, "NX")]
+
+    def client(db):
+        return [db.pipeline(["MULTI"], *steps, ["EXEC"])[-1] for _ in range(10)]
+
+    assert sorted(race(shared_cluster, connect, client)) == [[n + 1, n == 0] for n in range(120)]
+    assert 900 < connect(shared_cluster.leader())("TTL", key) <= 1000
+
+
 def test_racing_swaps_pass_each_value_on_once(shared_cluster, connect, key):
     def client(db):
         return [(db("SET", key, new, "GET"), new) for new in (os.urandom(8) for _ in range(10))]
@@ -184,8 +229,6 @@ def test_readonly_still_reads_its_own_writes(db, key):
 
 
 def test_what_is_left_out_is_refused_by_name(db, key):
-    assert "expiry" in db("SET", key, 1, "EX", 10).text
-    assert "expiry" in db("EXPIRE", key, 10).text
     assert "data types" in db("LPUSH", key, 1).text
     assert (db("SELECT", 1).word, db("SELECT", 0)) == ("ERR", "OK")
     replies = db.pipeline(["MULTI"], ("SET", key, 1), ("PUT", key, 1), ["EXEC"], ("GET", key))

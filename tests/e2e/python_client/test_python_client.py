@@ -18,6 +18,25 @@ def db(shared_cluster):
         yield client
 
 
+def test_keys_expire(db, key):
+    hour = timedelta(hours=1)
+    assert db.ttl(key) is None
+    db.insert(key, "held", expires=hour)
+    db.update(key, "still", expires="KEEP")
+    assert hour / 2 < db.ttl(key) <= hour
+    db.expire(key, datetime.now(UTC) + 3 * hour)
+    assert 2 * hour < db.ttl(key) < 4 * hour
+    db.persist(key)
+    assert db.ttl(key) == timedelta.max
+    written = db.commit([ops.put(key, "brief", expires=timedelta(microseconds=1))])
+    assert db.get(key, written + 999).value == b"brief"
+    assert db.get(key, written + 1000) is None
+    with pytest.raises(varve.ConflictError, match="is absent"):
+        db.expire(key, hour)
+    with pytest.raises(TypeError):
+        db.put(key, "v", expires=60)
+
+
 def test_writes_are_judged_by_their_conditions(db, key):
     inserted = db.insert(key, "booked")
     assert db.get(key) == Row(key, b"booked", inserted)

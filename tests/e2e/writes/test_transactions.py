@@ -41,8 +41,7 @@ def incrementing(wires, key):
 @pytest.mark.parametrize(
     "step",
     [
-        ("SET", "k", 1, "EX", 9),
-        ("SET", "k", 1, "GET", "PXAT", 9),
+        ("LPUSH", "k", 1),
         ("SELECT", 1),
         ("SELECT", "one"),
         ("COMMAND", "DOCS"),

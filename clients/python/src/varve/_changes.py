@@ -18,6 +18,7 @@ _CHANGES = frozenset(
     {"PUT", "INSERT", "UPDATE", "DELETE", "COMMIT"}
     | {"SET", "SETNX", "MSET", "MSETNX", "DEL", "UNLINK", "GETDEL", "DELIFEQ"}
     | {"INCR", "INCRBY", "DECR", "DECRBY"}
+    | {"SETEX", "PSETEX", "GETEX", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST"}
     | {"PIN", "REPIN", "UNPIN", "STEPDOWN", "UPGRADE"}
 )
 

@@ -3,6 +3,7 @@
 import itertools
 import os
 from collections.abc import Iterable, Sequence
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -12,12 +13,13 @@ from ._paging import PageQuery, parse_rows
 from ._router import LONGEST_READ_SECONDS, Router
 from ._session import Session
 from ._writer import transfer_seconds
-from .ops import Op
+from .ops import Op, expire, persist
 from .snapshot import Snapshot
 from .values import (
     Change,
     Data,
     Digest,
+    Expiry,
     KeyRange,
     Node,
     Page,
@@ -25,6 +27,7 @@ from .values import (
     Row,
     When,
     Word,
+    expiry_words,
     option_words,
     parse_info,
     parse_nodes,
@@ -75,7 +78,8 @@ class Client:
     """A cluster, as `connect` gives it. Threads may share it.
 
     Each write gives its commit timestamp. `if_version` requires the key to have that version, and
-    `read_at` requires that no key it names has changed since that timestamp.
+    `read_at` requires that no key it names has changed since that timestamp. A value
+    written without `expires` stays until it is deleted.
     """
 
     def __init__(self, router: Router, patience: float) -> None:
@@ -140,14 +144,21 @@ class Client:
         if_version: int | None = None,
         read_at: int | None = None,
         token: Data | None = None,
+        expires: Expiry | None = None,
     ) -> int:
-        return self._write(["PUT", key, value], if_version, read_at, token)
+        return self._write(["PUT", key, value, *expiry_words(expires)], if_version, read_at, token)
 
     def insert(
-        self, key: Data, value: Data, *, read_at: int | None = None, token: Data | None = None
+        self,
+        key: Data,
+        value: Data,
+        *,
+        read_at: int | None = None,
+        token: Data | None = None,
+        expires: Expiry | None = None,
     ) -> int:
         """The key must be absent."""
-        return self._write(["INSERT", key, value], None, read_at, token)
+        return self._write(["INSERT", key, value, *expiry_words(expires)], None, read_at, token)
 
     def update(
         self,
@@ -157,9 +168,12 @@ class Client:
         if_version: int | None = None,
         read_at: int | None = None,
         token: Data | None = None,
+        expires: Expiry | None = None,
     ) -> int:
         """The key must be present."""
-        return self._write(["UPDATE", key, value], if_version, read_at, token)
+        return self._write(
+            ["UPDATE", key, value, *expiry_words(expires)], if_version, read_at, token
+        )
 
     def delete(
         self,
@@ -171,6 +185,19 @@ class Client:
     ) -> int:
         """The key must be present."""
         return self._write(["DELETE", key], if_version, read_at, token)
+
+    def expire(self, key: Data, expires: timedelta | datetime, *, token: Data | None = None) -> int:
+        """The key must be present. It keeps its value, and gets a new version."""
+        return self.commit([expire(key, expires)], token=token)
+
+    def persist(self, key: Data, *, token: Data | None = None) -> int:
+        """The key must be present. It will no longer expire."""
+        return self.commit([persist(key)], token=token)
+
+    def ttl(self, key: Data) -> timedelta | None:
+        """The time that is left: timedelta.max if the key never expires, None if it is absent."""
+        millis = self.execute("PTTL", key)
+        return timedelta(milliseconds=millis) if millis >= 0 else {-1: timedelta.max}.get(millis)
 
     def commit(
         self, ops: Iterable[Op], *, read_at: int | None = None, token: Data | None = None

@@ -1,24 +1,25 @@
 """The ops that Client.commit takes. Each is judged against the newest committed state."""
 
+from datetime import datetime, timedelta
 from typing import NewType
 
-from .values import Data, Word
+from .values import Data, Expiry, Word, expiry_millis, expiry_words
 
 Op = NewType("Op", tuple[Word, ...])
 
 
-def put(key: Data, value: Data) -> Op:
-    return Op(("PUT", key, value))
+def put(key: Data, value: Data, *, expires: Expiry | None = None) -> Op:
+    return Op(("PUT", key, value, *expiry_words(expires)))
 
 
-def insert(key: Data, value: Data) -> Op:
+def insert(key: Data, value: Data, *, expires: Expiry | None = None) -> Op:
     """The key must be absent."""
-    return Op(("INSERT", key, value))
+    return Op(("INSERT", key, value, *expiry_words(expires)))
 
 
-def update(key: Data, value: Data) -> Op:
+def update(key: Data, value: Data, *, expires: Expiry | None = None) -> Op:
     """The key must be present."""
-    return Op(("UPDATE", key, value))
+    return Op(("UPDATE", key, value, *expiry_words(expires)))
 
 
 def delete(key: Data) -> Op:
@@ -29,6 +30,17 @@ def delete(key: Data) -> Op:
 def discard(key: Data) -> Op:
     """Deletes the key if it is present."""
     return Op(("DEL", key))
+
+
+def expire(key: Data, expires: timedelta | datetime) -> Op:
+    """The key must be present. It keeps its value, and gets a new version."""
+    name = "PEXPIREAT" if isinstance(expires, datetime) else "PEXPIRE"
+    return Op((name, key, expiry_millis(expires)))
+
+
+def persist(key: Data) -> Op:
+    """The key must be present. It will no longer expire."""
+    return Op(("PERSIST", key))
 
 
 def check(key: Data, version: int) -> Op:

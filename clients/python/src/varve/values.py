@@ -1,7 +1,7 @@
 """What requests take and replies give. Timestamps and versions are microseconds since 1970."""
 
 from datetime import UTC, datetime, timedelta
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 # A key or a value. Text is sent as UTF-8, and replies always hold bytes.
 Data = bytes | str
@@ -9,7 +9,11 @@ Word = bytes | str | int
 # "LATEST", "RECENT", a timestamp, an instant, or how long ago: timedelta(seconds=30) or "-30s".
 When = int | str | datetime | timedelta
 
+# When a key ends: so long after its write commits, or at that instant. "KEEP" leaves it as it was.
+Expiry = timedelta | datetime | Literal["KEEP"]
+
 _MICROSECOND = timedelta(microseconds=1)
+_MILLISECOND = timedelta(milliseconds=1)
 
 
 def when_word(when: When) -> Word:
@@ -22,6 +26,25 @@ def when_word(when: When) -> Word:
             raise ValueError("a datetime needs a time zone")
         return when.astimezone(UTC).isoformat()
     return when
+
+
+def expiry_millis(expires: timedelta | datetime) -> int:
+    """From the commit or from 1970, rounded up so that no key ends early."""
+    if isinstance(expires, datetime):
+        if expires.utcoffset() is None:
+            raise ValueError("a datetime needs a time zone")
+        expires -= datetime.fromtimestamp(0, UTC)
+    if not isinstance(expires, timedelta):
+        raise TypeError(f"an expiry is a timedelta or a datetime, not {expires!r}")
+    return -(-expires // _MILLISECOND)
+
+
+def expiry_words(expires: Expiry | None) -> list[Word]:
+    if expires is None:
+        return []
+    if expires == "KEEP":
+        return ["KEEPTTL"]
+    return ["PXAT" if isinstance(expires, datetime) else "PX", expiry_millis(expires)]
 
 
 def option_words(**options: Word | None) -> list[Word]:

@@ -33,32 +33,39 @@ void TellVersions(const Read& read, Reply& reply) {
   }
 }
 
-char* BeforeKey(char* out, size_t size) {
-  return fmt::format_to(out, FMT_COMPILE("*3\r\n${}\r\n"), size);
-}
-
 char* AfterValue(char* out, Timestamp version) {
   return fmt::format_to(out, FMT_COMPILE("\r\n:{}\r\n"), version.value);
 }
 
-// A row is [key, value, version], and each protocol has its own nil.
-constexpr RowFormat kRows{
-    BeforeKey,
-    [](char* out, size_t size) { return fmt::format_to(out, FMT_COMPILE("\r\n${}\r\n"), size); },
-    AfterValue};
-constexpr RowFormat kKeysInResp2{
-    BeforeKey, [](char* out, size_t) { return fmt::format_to(out, FMT_COMPILE("\r\n$-1")); },
-    AfterValue};
-constexpr RowFormat kKeysInResp3{
-    BeforeKey, [](char* out, size_t) { return fmt::format_to(out, FMT_COMPILE("\r\n_")); },
-    AfterValue};
+// A row is [key, value, version], and perhaps its expiry. Each protocol has its own nil.
+template <bool kWithExpiry>
+const RowFormat& FormatOfRows(bool keys_only, Protocol protocol) {
+  static constexpr auto kWith = [](char* (*before_value)(char*, size_t)) {
+    constexpr auto kBeforeKey = [](char* out, size_t size) {
+      if constexpr (kWithExpiry) return fmt::format_to(out, FMT_COMPILE("*4\r\n${}\r\n"), size);
+      return fmt::format_to(out, FMT_COMPILE("*3\r\n${}\r\n"), size);
+    };
+    constexpr auto kAfterVersion = [](char* out, Timestamp expires_ts) {
+      return fmt::format_to(out, FMT_COMPILE(":{}\r\n"), expires_ts.value);
+    };
+    return RowFormat{kBeforeKey, before_value, AfterValue, kWithExpiry ? +kAfterVersion : nullptr};
+  };
+  static constexpr RowFormat kRows = kWith(
+      [](char* out, size_t size) { return fmt::format_to(out, FMT_COMPILE("\r\n${}\r\n"), size); });
+  static constexpr RowFormat kKeysInResp2 =
+      kWith([](char* out, size_t) { return fmt::format_to(out, FMT_COMPILE("\r\n$-1")); });
+  static constexpr RowFormat kKeysInResp3 =
+      kWith([](char* out, size_t) { return fmt::format_to(out, FMT_COMPILE("\r\n_")); });
+  if (!keys_only) return kRows;
+  return protocol == Protocol::kResp3 ? kKeysInResp3 : kKeysInResp2;
+}
 
 Status PlanRange(const Call& call, Read& read) {
   ASSIGN_OR_RETURN(read.when, ParseWhen(call.request[1]));
-  ASSIGN_OR_RETURN(RangeQuery query, ParseRange(call.request, /*paged=*/true));
-  const bool resp3 = call.reply.protocol() == Protocol::kResp3;
-  const RowFormat& keys = resp3 ? kKeysInResp3 : kKeysInResp2;
-  query.format = query.keys_only ? &keys : &kRows;
+  bool with_expiries = false;
+  ASSIGN_OR_RETURN(RangeQuery query, ParseRange(call.request, /*paged=*/true, &with_expiries));
+  const auto format_of = with_expiries ? FormatOfRows<true> : FormatOfRows<false>;
+  query.format = &format_of(query.keys_only, call.reply.protocol());
   read.query = std::move(query);
   return kOk;
 }

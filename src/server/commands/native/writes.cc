@@ -1,8 +1,10 @@
 // Varve's own writes.
+#include <algorithm>
 #include <array>
 
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
+#include "server/commands/expiry.h"
 
 namespace varve::resp {
 namespace {
@@ -21,13 +23,17 @@ constexpr auto kOpNames = std::to_array<OpName>({
     {"check", OpKind::kCheck},
 });
 
+std::string_view NameOf(OpKind kind) {
+  return std::ranges::find(kOpNames, kind, &OpName::kind)->name;
+}
+
 Result<Op> TakeOperands(OpKind kind, Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::string_view key, arguments.Text());
   // One byte too many is enough for the key to be refused, and spares copying a huge one.
   Op op{.kind = kind, .key = std::string(key.substr(0, kMaxKeyBytes + 1))};
   if (kind == OpKind::kCheck) {
     ASSIGN_OR_RETURN(op.if_version, arguments.Stamp());
-  } else if (kind != OpKind::kDelete && kind != OpKind::kDel) {
+  } else if (kind != OpKind::kDelete && kind != OpKind::kDel && kind != OpKind::kExpire) {
     ASSIGN_OR_RETURN(op.value, arguments.Value());
   }
   return op;
@@ -38,6 +44,27 @@ Result<Op> TakeOp(Arguments& arguments) {
     if (arguments.Take(name)) return TakeOperands(kind, arguments);
   }
   return arguments.Unexpected();
+}
+
+bool TakesExpiry(const Op& op) {
+  return op.kind == OpKind::kPut || op.kind == OpKind::kInsert || op.kind == OpKind::kUpdate;
+}
+
+// Whether the next arguments were an op that changes only an expiry. Its key must be present.
+Result<bool> TakeExpiryOp(Arguments& arguments, Commit& commit) {
+  const auto is_next = [&](const TimeForm* form) { return arguments.Take(form->command); };
+  const auto* const form = std::ranges::find_if(kRedisTimeForms, is_next);
+  const bool has_time = form != kRedisTimeForms.end();
+  if (!has_time && !arguments.Take("persist")) return false;
+  ASSIGN_OR_RETURN(Op op, TakeOperands(OpKind::kExpire, arguments));
+  op.if_version = kAnyVersion;
+  Expiry expiry = NoMoreExpiry();
+  if (has_time) {
+    ASSIGN_OR_RETURN(const std::string_view time, arguments.Text());
+    ASSIGN_OR_RETURN(expiry, ParseTime(**form, time, "commit"));
+  }
+  AddOp(commit, std::move(op), expiry);
+  return true;
 }
 
 // Whether the next arguments were READAT, a deadline or TOKEN.
@@ -61,15 +88,19 @@ Result<Write> PlanOneKey(const Request& request) {
   Arguments arguments(request, 0);
   Write write;
   ASSIGN_OR_RETURN(Op op, TakeOp(arguments));
+  std::optional<Expiry> expiry;
   while (!arguments.done()) {
     if (!op.if_version && arguments.Take("ifversion")) {
       ASSIGN_OR_RETURN(op.if_version, arguments.Stamp());
       continue;
     }
     ASSIGN_OR_RETURN(const bool taken, TakeCommitOption(arguments, write.commit));
-    if (!taken) return arguments.Unexpected();
+    if (taken) continue;
+    if (expiry || !TakesExpiry(op)) return arguments.Unexpected();
+    ASSIGN_OR_RETURN(expiry, TakeExpiry(arguments, NameOf(op.kind)));
+    if (!expiry) return arguments.Unexpected();
   }
-  write.commit.ops.push_back(std::move(op));
+  AddOp(write.commit, std::move(op), expiry);
   return write;
 }
 
@@ -78,7 +109,14 @@ Result<Write> PlanCommit(const Request& request) {
   for (Arguments arguments(request, 1); !arguments.done();) {
     ASSIGN_OR_RETURN(const bool taken, TakeCommitOption(arguments, write.commit));
     if (taken) continue;
-    ASSIGN_OR_RETURN(write.commit.ops.emplace_back(), TakeOp(arguments));
+    ASSIGN_OR_RETURN(const bool changes_expiry, TakeExpiryOp(arguments, write.commit));
+    if (changes_expiry) continue;
+    ASSIGN_OR_RETURN(Op op, TakeOp(arguments));
+    std::optional<Expiry> expiry;
+    if (TakesExpiry(op)) {
+      ASSIGN_OR_RETURN(expiry, TakeExpiry(arguments, "commit"));
+    }
+    AddOp(write.commit, std::move(op), expiry);
   }
   if (write.commit.ops.empty()) return Invalid("a commit needs at least one op");
   return write;

@@ -7,7 +7,7 @@
 
 #include "server/commands/arguments.h"
 #include "server/commands/command.h"
-#include "server/commands/redis/unsupported.h"
+#include "server/commands/expiry.h"
 #include "server/commands/transactions/transaction.h"
 #include "server/commands/values.h"
 
@@ -16,20 +16,17 @@ namespace {
 
 constexpr int kReadsThenWrites = kChanges | kTransacts | kQueues;
 
-Write OneOp(Op op, Answer answer) {
-  Write write{.answer = answer};
-  write.commit.ops.push_back(std::move(op));
-  return write;
-}
-
 struct SetOptions {
   OpKind kind = OpKind::kPut;
   std::optional<std::string_view> if_equal;
   bool get = false;
+  std::optional<Expiry> expiry;
 };
 
 Result<SetOptions> ParseSet(const Request& request) {
   SetOptions options;
+  if (request.size() == 3) return options;
+  ExpiryOption expiry("keepttl", Expiry::Keep());
   for (Arguments arguments(request, 3); !arguments.done();) {
     if (options.kind != OpKind::kUpdate && !options.if_equal && arguments.Take("nx")) {
       options.kind = OpKind::kInsert;
@@ -40,24 +37,19 @@ Result<SetOptions> ParseSet(const Request& request) {
       options.if_equal = *arguments.Text();
     } else if (arguments.Take("get")) {
       options.get = true;
-    } else if (!arguments.Take("keepttl")) {
-      const bool expires = arguments.Take("ex") || arguments.Take("px") || arguments.Take("exat") ||
-                           arguments.Take("pxat");
-      return expires ? NoExpiry() : SyntaxError();
+    } else {
+      ASSIGN_OR_RETURN(const bool taken, expiry.Take(arguments));
+      if (!taken) return SyntaxError();
     }
   }
+  ASSIGN_OR_RETURN(options.expiry, expiry.Parse("set"));
   return options;
-}
-
-Status CheckNoExpiry(const Request& request) {
-  const Result<SetOptions> options = ParseSet(request);
-  if (options.ok() || options.error().message != NoExpiry().message) return kOk;
-  return NoExpiry();
 }
 
 Result<Write> PlanSet(const Request& request) {
   ASSIGN_OR_RETURN(const SetOptions options, ParseSet(request));
-  return OneOp({options.kind, std::string(request[1]), request.Value(2)}, Answer::kOkOrNil);
+  return OneOp({options.kind, std::string(request[1]), request.Value(2)}, Answer::kOkOrNil,
+               options.expiry);
 }
 
 bool Equals(const Entry& entry, std::string_view value) {
@@ -77,7 +69,10 @@ Task<Status> RunReadingSet(Call call) {
   const Entry& old = found.entries.front();
   const bool allowed =
       options.if_equal ? Equals(old, *options.if_equal) : Allows(options.kind, old.present());
-  if (allowed) CO_RETURN_IF_ERROR(call.transaction->Set(call.request[1], call.request.Value(2)));
+  if (allowed) {
+    CO_RETURN_IF_ERROR(call.transaction->Put(call.request[1], call.request.Value(2),
+                                             options.expiry.value_or(Expiry{})));
+  }
   if (options.get) {
     AddValue(old, call.reply);
   } else {
@@ -129,8 +124,8 @@ Result<Write> PlanDel(const Request& request) {
 Task<Status> RunGetDel(Call call) {
   CO_ASSIGN_OR_RETURN(const Entries found,
                       co_await call.transaction->Get(Strings(call.request, 1)));
-  CO_RETURN_IF_ERROR(call.transaction->Set(call.request[1], std::nullopt,
-                                           /*changes=*/found.entries.front().present()));
+  CO_RETURN_IF_ERROR(call.transaction->Delete(call.request[1],
+                                              /*changes=*/found.entries.front().present()));
   AddValue(found.entries.front(), call.reply);
   co_return kOk;
 }
@@ -141,7 +136,7 @@ Task<Status> RunDelIfEq(Call call) {
       co_await call.transaction->Get(Strings(call.request, 1, 2), PartToCompare(call.request[2])));
   call.transaction->Rely(call.request[1], Reliance::kValue);
   const bool equal = Equals(found.entries.front(), call.request[2]);
-  if (equal) CO_RETURN_IF_ERROR(call.transaction->Set(call.request[1], std::nullopt));
+  if (equal) CO_RETURN_IF_ERROR(call.transaction->Delete(call.request[1]));
   call.reply.Integer(equal ? 1 : 0);
   co_return kOk;
 }
@@ -161,7 +156,7 @@ Result<Write> PlanIncrement(const Request& request) {
 constexpr KeyPlaces kEveryOtherKey{1, -1, 2};
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"set", -3, UserRole::kWrite, PlanSet, kQueues, kOneKey, RefineSet, CheckNoExpiry},
+    {"set", -3, UserRole::kWrite, PlanSet, kQueues, kOneKey, RefineSet},
     {"setnx", 3, UserRole::kWrite, PlanSetNx, kQueues, kOneKey},
     {"mset", -3, UserRole::kWrite, PlanMset, kQueues, kEveryOtherKey},
     {"msetnx", -3, UserRole::kWrite, PlanMsetNx, kQueues, kEveryOtherKey},

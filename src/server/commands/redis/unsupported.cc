@@ -15,12 +15,7 @@ struct Omission {
   std::string_view reason;
 };
 
-constexpr std::string_view kNoExpiry = "expiry is not supported: a key stays until it is deleted";
-
 constexpr auto kOmissions = std::to_array<Omission>({
-    {" expire expireat expiretime getex persist pexpire pexpireat pexpiretime psetex pttl setex "
-     "ttl ",
-     kNoExpiry},
     {" bitcount bitfield bitop bitpos blmove blmpop blpop brpop brpoplpush bzmpop bzpopmax "
      "bzpopmin geoadd geodist geohash geopos georadius geosearch getbit hdel hexists hget hgetall "
      "hincrby hincrbyfloat hkeys hlen hmget hmset hrandfield hscan hset hsetnx hstrlen hvals "
@@ -55,7 +50,5 @@ Error UnknownCommand(std::string_view name) {
   }
   return Invalid("unknown command {}", Quoted(name));
 }
-
-Error NoExpiry() { return Invalid("{}", kNoExpiry); }
 
 }  // namespace varve::resp

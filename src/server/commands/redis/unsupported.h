@@ -9,6 +9,5 @@ namespace varve::resp {
 
 // Says which feature is missing, if Redis has a command of that name.
 Error UnknownCommand(std::string_view name);
-Error NoExpiry();
 
 }  // namespace varve::resp

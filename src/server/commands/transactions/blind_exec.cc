@@ -26,11 +26,17 @@ bool HasOnlyAFewPlanners(const Multi& multi) {
   return words <= kWordsPerTurn && key_bytes <= MemoryBudget::kSmallBytes;
 }
 
-// False if an earlier step named the key, unless both set it.
-bool Merge(Op op, std::map<std::string, Op>& ops) {
+struct Planned {
+  Op op;
+  std::optional<Expiry> expiry;
+};
+
+// False if an earlier step named the key, unless both set it and the second keeps nothing of it.
+bool Merge(Op op, const Expiry* expiry, std::map<std::string, Planned>& ops) {
   const auto [place, is_new] = ops.try_emplace(op.key);
-  if (!is_new && (op.kind != OpKind::kPut || place->second.kind != OpKind::kPut)) return false;
-  place->second = std::move(op);
+  const bool replaces = op.kind == OpKind::kPut && (expiry == nullptr || expiry->names_a_time());
+  if (!is_new && (!replaces || place->second.op.kind != OpKind::kPut)) return false;
+  place->second = {std::move(op), expiry != nullptr ? std::optional(*expiry) : std::nullopt};
   return true;
 }
 
@@ -41,7 +47,7 @@ std::optional<BlindExec> PlanBlindExec(const Client& client) {
   const bool doomed = multi.failed || client.watches.failed || HasLostWatch(client, client.watches);
   if (doomed || !HasOnlyAFewPlanners(multi)) return {};
   BlindExec exec;
-  std::map<std::string, Op> ops;
+  std::map<std::string, Planned> ops;
   int used_bits = 0;
   for (const Step& step : multi.steps) {
     Result<Write> write =
@@ -54,15 +60,16 @@ std::optional<BlindExec> PlanBlindExec(const Client& client) {
     if (used_bits + bits > kNumberBits) return {};
     for (Op& op : write->commit.ops) {
       if (kind == OpKind::kDel) op.delta = int64_t{1} << used_bits;
-      if (!Merge(std::move(op), ops)) return {};
+      const Expiry* expiry = ExpiryOf(write->commit, op);
+      if (!Merge(std::move(op), expiry, ops)) return {};
     }
     exec.count_bits.push_back(static_cast<uint8_t>(bits));
     used_bits += bits;
   }
   for (const auto& [key, since] : client.watches.since) {
-    ops.try_emplace(key, Op{.kind = OpKind::kCheck, .key = key}).first->second.read_at = since;
+    ops.try_emplace(key, Op{.kind = OpKind::kCheck, .key = key}).first->second.op.read_at = since;
   }
-  for (auto& [key, op] : ops) exec.commit.ops.push_back(std::move(op));
+  for (auto& [key, planned] : ops) AddOp(exec.commit, std::move(planned.op), planned.expiry);
   return exec;
 }
 

@@ -172,7 +172,7 @@ Task<Attempts::Outcome> Attempts::TryNow() {
 
 // Either a read or a watch was broken. A commit of the watches alone tells which.
 Task<Attempts::Outcome> Attempts::ExplainConflict() {
-  Commit watches_alone = Transaction(client_.session, {}).CheckedCommit(watches_);
+  Commit watches_alone = Transaction(client_.session, When::Latest()).CheckedCommit(watches_);
   if (IsBroken(co_await Submit(std::move(watches_alone)))) co_return std::nullopt;
   co_return Contended();
 }
@@ -187,7 +187,7 @@ Task<Attempts::Outcome> Attempts::CommitBlindly(const Transaction& transaction) 
   if (IsBroken(verdict)) co_return co_await ExplainConflict();
   if (verdict.Is(ErrorCode::kInvalid)) co_return Contended();  // An increment no longer works.
   CO_RETURN_IF_ERROR(verdict);
-  const auto replay = [&] { return Replay(verdict->ts - 1us); };
+  const auto replay = [&] { return Replay(verdict->ts); };
   Result<Reply> reply = co_await ReadInTime(reservation().Run(replay));
   if (reply.ok()) co_return *std::move(reply);
   co_return MakeError(ErrorCode::kUnknown,
@@ -196,7 +196,7 @@ Task<Attempts::Outcome> Attempts::CommitBlindly(const Transaction& transaction) 
 }
 
 Task<Result<Reply>> Attempts::Replay(Timestamp ts) {
-  Transaction transaction(client_.session, When::At(ts));
+  Transaction transaction(client_.session, ts);
   co_return co_await RunSteps(transaction);
 }
 

@@ -1,6 +1,7 @@
 #include "server/commands/transactions/transaction.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace varve::resp {
 namespace {
@@ -38,9 +39,14 @@ Task<Result<Entries>> Transaction::Get(std::vector<std::string> keys, ValueRange
   auto next_stored = stored.entries.begin();
   for (const std::string& key : keys) {
     Touch& touch = touched_[key];
-    if (!touch.written) touch.read_version = next_stored->version;
-    found.entries.push_back(touch.written ? Uncommitted(touch.value, part)
-                                          : std::move(*next_stored++));
+    Entry& entry = found.entries.emplace_back(touch.written ? Uncommitted(touch.value, part)
+                                                            : std::move(*next_stored++));
+    if (!touch.written) {
+      if (IsExpiredAt(entry.expires_ts, judged_ts_)) entry = {};
+      touch.read_version = entry.version;
+      touch.stored_expiry = entry.expires_ts;
+    }
+    if (entry.present()) entry.expires_ts = touch.expiry.Resolve(now(), touch.stored_expiry);
   }
   co_return found;
 }
@@ -52,9 +58,45 @@ Task<Status> Transaction::Prefetch(std::vector<std::string> keys) {
   co_return kOk;
 }
 
-Status Transaction::Set(std::string_view key, std::optional<Bytes> value, bool changes) {
+Status Transaction::Put(std::string_view key, Bytes value, Expiry expiry) {
+  if (IsExpiredAt(expiry.Resolve(now(), {}), now())) return Delete(key);
+  return Set(key, std::move(value), expiry, /*changes=*/true);
+}
+
+Result<bool> Transaction::ChangeExpiry(std::string_view key, const Entry& old, Expiry expiry) {
+  Touch& touch = touched_.find(key)->second;
+  const bool applies = old.present() && expiry.Applies(now(), old.expires_ts);
+  Expiry outcome = expiry;
+  outcome.conditions = 0;
+  const bool ends_key = IsExpiredAt(outcome.Resolve(now(), {}), now());
+  if (touch.expiry.kind == Expiry::Kind::kKeep && !touch.asked && !ends_key) {
+    touch.asked = expiry;
+  } else {
+    touch.SettleExpiry();
+  }
+  if (!applies) return false;
+  wrote_ = true;
+  touch.expiry = outcome;
+  RETURN_IF_ERROR(ends_key ? Delete(key) : CheckKeyCount());
+  return true;
+}
+
+void Transaction::Touch::SettleExpiry() {
+  if (rests_on_expiry()) reliance = Reliance::kValue;
+  asked.reset();
+}
+
+Status Transaction::Set(std::string_view key, std::optional<Bytes> value, Expiry expiry,
+                        bool changes) {
   const auto [place, is_new] = touched_.try_emplace(std::string(key));
   Touch& touch = place->second;
+  if (expiry.kind != Expiry::Kind::kKeep) {
+    touch.expiry = expiry;
+    touch.asked.reset();
+  } else if (touch.asked && !touch.written) {
+    // An expiry that was asked for earlier took effect only if the key was present then.
+    touch.SettleExpiry();
+  }
   touch.written = true;
   touch.value = std::move(value);
   touch.added.reset();
@@ -96,8 +138,10 @@ bool Transaction::reads_more_than_it_relies_on() const {
 // A plain command's ops are all of one kind.
 Task<Result<Receipt>> Transaction::Apply(Commit commit) {
   const OpKind kind = commit.ops.front().kind;
+  const Expiry* const given = ExpiryOf(commit, commit.ops.front());
+  const Expiry expiry = given != nullptr ? *given : Expiry{};
   Entries old;
-  if (kind != OpKind::kPut) {
+  if (kind != OpKind::kPut || expiry.kind == Expiry::Kind::kKeep) {
     std::vector<std::string> keys;
     std::ranges::transform(commit.ops, std::back_inserter(keys), &Op::key);
     const ValueRange part = kind == OpKind::kIncrement ? kNumberPart : ValueRange{.size = 0};
@@ -114,9 +158,11 @@ Task<Result<Receipt>> Transaction::Apply(Commit commit) {
   for (Op& op : commit.ops) {
     if (kind == OpKind::kIncrement) {
       CO_ASSIGN_OR_RETURN(receipt.number, Increment(op.key, old.entries.front(), op.delta));
+    } else if (kind == OpKind::kExpire) {
+      CO_ASSIGN_OR_RETURN(receipt.number, ChangeExpiry(op.key, old.entries.front(), expiry));
     } else {
-      CO_RETURN_IF_ERROR(
-          Set(op.key, kind == OpKind::kDel ? std::nullopt : std::optional(std::move(op.value))));
+      CO_RETURN_IF_ERROR(kind == OpKind::kDel ? Delete(op.key)
+                                              : Put(op.key, std::move(op.value), expiry));
     }
   }
   co_return receipt;
@@ -134,33 +180,43 @@ Result<int64_t> Transaction::Increment(const std::string& key, const Entry& old,
     Rely(key, Reliance::kValue);
     added.reset();
   }
-  RETURN_IF_ERROR(Set(key, Bytes(std::to_string(*sum))));
+  RETURN_IF_ERROR(Put(key, Bytes(std::to_string(*sum)), Expiry::Keep()));
   touch.added = added;
   return sum;
 }
 
+std::optional<Expiry> Transaction::Touch::Fill(Op& op, bool checked) const {
+  const Expiry sent = checked ? expiry : asked.value_or(expiry);
+  if (!checked && added) {
+    op.kind = OpKind::kIncrement;
+    op.delta = *added;
+  } else if (written) {
+    op.kind = value ? OpKind::kPut : OpKind::kDel;
+    op.value = value.value_or(Bytes());
+    const bool keeps_none = checked && sent == Expiry::Keep() && stored_expiry == Timestamp{};
+    return sent == Expiry{} || keeps_none ? std::nullopt : std::optional(sent);
+  } else if (sent != Expiry::Keep()) {
+    op.kind = OpKind::kExpire;
+  }
+  return sent == Expiry::Keep() ? std::nullopt : std::optional(sent);
+}
+
 Commit Transaction::ToCommit(const Watches& watches, bool checked) const {
-  std::map<std::string_view, Op> ops;
+  std::map<std::string_view, std::pair<Op, std::optional<Expiry>>> ops;
   for (const auto& [key, since] : watches.since) {
-    ops[key] = {.kind = OpKind::kCheck, .key = key, .read_at = since};
+    ops[key].first = {.kind = OpKind::kCheck, .key = key, .read_at = since};
   }
   for (const auto& [key, touch] : touched_) {
     const std::optional<Timestamp> version = checked ? touch.read_version : VersionReliedOn(touch);
-    if (!wrote_ || (!touch.written && !version)) continue;
-    const auto [place, unwatched] = ops.try_emplace(key, Op{.kind = OpKind::kCheck, .key = key});
-    Op& op = place->second;
+    if (!wrote_ || (!touch.written && !touch.asked && !version)) continue;
+    const auto [place, unwatched] = ops.try_emplace(key);
+    auto& [op, expiry] = place->second;
     // A watch began before the read, so it covers it.
-    if (unwatched) op.if_version = version;
-    if (!checked && touch.added) {
-      op.kind = OpKind::kIncrement;
-      op.delta = *touch.added;
-    } else if (touch.written) {
-      op.kind = touch.value ? OpKind::kPut : OpKind::kDel;
-      op.value = touch.value.value_or(Bytes());
-    }
+    if (unwatched) op = {.kind = OpKind::kCheck, .key = key, .if_version = version};
+    expiry = touch.Fill(op, checked);
   }
   Commit commit;
-  for (auto& [key, op] : ops) commit.ops.push_back(std::move(op));
+  for (auto& [op, expiry] : ops | std::views::values) AddOp(commit, std::move(op), expiry);
   return commit;
 }
 
