@@ -39,8 +39,9 @@ struct Panel {
   OptionalFields optional_fields;
   // The bound of D5. Unset if its leader ran 0.3.0, which had none.
   std::optional<Duration> lapses_after;
-  // Its seats keep the log's tail, and may have acknowledged writes that the store lacks (H2).
-  bool durable = false;
+  // Set if its seats keep the log's tail, and may have acknowledged writes that the store lacks
+  // (H2). It is never false, so that any other panel has the bytes that it had in format 3.
+  std::optional<bool> durable;
 };
 
 inline bool IsSound(const Panel& panel) {

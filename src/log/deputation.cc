@@ -27,7 +27,8 @@ void Deputation::OnBroken(PanelId id) { broken_ |= id == newest_; }
 
 bool Deputation::WantsChange() const {
   if (!named_) return !wanted_.empty();
-  return named_->seats != wanted_ || named_->durable != wants_durable_ || dismissed_ || broken_;
+  return named_->seats != wanted_ || named_->durable.has_value() != wants_durable_ || dismissed_ ||
+         broken_;
 }
 
 const std::optional<Panel>& Deputation::OnSend(Slot slot, bool last) {
@@ -38,8 +39,8 @@ const std::optional<Panel>& Deputation::OnSend(Slot slot, bool last) {
   named_.reset();
   if (wanted_.empty()) return named_;
   ++newest_.serial;
-  named_ = Panel{
-      .id = newest_, .seats = wanted_, .lapses_after = kLongestVouching, .durable = wants_durable_};
+  named_ = Panel{.id = newest_, .seats = wanted_, .lapses_after = kLongestVouching};
+  if (wants_durable_) named_->durable = true;
   named_from_ = slot;
   dismissed_ = broken_ = false;
   return named_;
