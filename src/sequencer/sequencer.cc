@@ -451,8 +451,9 @@ void Sequencer::ConfirmHeld() {
 
 void Sequencer::ForgetOldest() {
   const Batch& batch = batches_.in_flight().front().batch;
-  for (const Verdict& verdict : batch.verdicts) judge_.Forget(verdict);
   reaper_.OnApplied(batch.verdicts);
+  // This frees the bytes that their mutations point to.
+  for (const Verdict& verdict : batch.verdicts) judge_.Forget(verdict);
   if (batch.cut) cuts_.OnCutApplied();
   batches_.OnConfirmed();
 }
