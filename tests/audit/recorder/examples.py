@@ -33,7 +33,7 @@ LIMITS: list[tuple[Command, str]] = [
     (["PUT", KEY, "v", "READAT", 1], "TOOOLD"),
     (["PIN", 1, 1], "TOOOLD"),
     (["CONFIG", "SET", "lease", "99ms"], "ERR"),
-    (["EXPIRE", KEY, 1], "ERR"),
+    (["LPUSH", KEY, 1], "ERR"),
     (["KEYS", "*"], "ERR"),
     (["SELECT", 1], "ERR"),
     (["SELECT", 0], ACCEPTED),
