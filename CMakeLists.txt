@@ -68,6 +68,13 @@ varve_library(bench varve_client nlohmann_json::nlohmann_json PkgConfig::zstd)
 varve_library(admin varve_compaction varve_client csv)
 varve_library(cli varve_heap varve_admin varve_server varve_bench CLI11::CLI11)
 
+# ccache does not see what #embed reads, and would keep giving the old page.
+set(page ${PROJECT_SOURCE_DIR}/src/server/http/status_page.html)
+file(SHA256 ${page} page_hash)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${page})
+set_source_files_properties(src/server/http/status_page.cc PROPERTIES
+                            COMPILE_DEFINITIONS VARVE_PAGE_HASH=${page_hash})
+
 add_executable(varve src/cli/main.cc)
 target_link_libraries(varve PRIVATE varve_cli ${allocator})
 add_subdirectory(packaging)

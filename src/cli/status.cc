@@ -34,15 +34,28 @@ std::string DescribeFormat(const client::Info& info) {
   return format == newest ? format : fmt::format("{} (reads {})", format, newest);
 }
 
+std::string DescribeWait(const client::Info& info, std::string_view field) {
+  const double ms = info.Real(field);
+  return ms == 0 ? "-" : fmt::format("{:.{}f}ms", ms, ms < 10 ? 2 : 0);
+}
+
 TableRow Describe(const NodeReport& node, Timestamp now) {
   if (!node.info.ok()) return {node.name, node.address, node.info.error().message};
   const client::Info& info = *node.info;
   const std::optional<double> hit_rate = node.cache_hit_rate();
   const Timestamp oldest_pin{info.Integer("varve_oldest_pin_ts")};
+  const auto rate = [&info](std::string_view field) {
+    return info.Text(field).empty() ? "-" : info.Text(field);  // 0.4.0 has none.
+  };
   return {node.name,
           node.address,
           info.Text("varve_role"),
           info.Text("varve_lag_ms") + "ms",
+          rate("varve_reads_per_second"),
+          DescribeWait(info, "varve_read_p99_ms"),
+          rate("varve_writes_per_second"),
+          DescribeWait(info, "varve_write_p99_ms"),
+          rate("varve_errors_per_second"),
           info.Text("varve_checkpoint_id"),
           Ago({info.Integer("varve_horizon_ts")}, now),
           FormatSize(info.Integer("varve_ingest_bytes")),
@@ -54,8 +67,9 @@ TableRow Describe(const NodeReport& node, Timestamp now) {
 
 // A row's last cell may run past its column.
 void PrintTable(const ClusterReport& report) {
-  std::vector<TableRow> rows = {{"NAME", "ADDRESS", "ROLE", "LAG", "CHECKPOINT", "HORIZON",
-                                 "INGEST", "CACHE HITS", "OLDEST PIN", "VERSION", "FORMAT"}};
+  std::vector<TableRow> rows = {{"NAME", "ADDRESS", "ROLE", "LAG", "READS/S", "P99", "WRITES/S",
+                                 "P99", "ERRORS/S", "CHECKPOINT", "HORIZON", "INGEST", "CACHE HITS",
+                                 "OLDEST PIN", "VERSION", "FORMAT"}};
   for (const NodeReport& node : report.nodes) rows.push_back(Describe(node, report.now));
   std::vector<size_t> widths(rows.front().size());
   for (const TableRow& row : rows) {
@@ -83,6 +97,7 @@ Task<Status> ShowStatus(StatusOptions options) {
     Print(stdout, ToJson(report));
   } else {
     PrintTable(report);
+    if (!report.summary.empty()) PrintLine(stderr, report.summary);
     for (const std::string& note : report.notes) PrintLine(stderr, "note: " + note);
   }
   if (report.problems.empty()) co_return kOk;

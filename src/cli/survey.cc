@@ -1,12 +1,16 @@
 #include "cli/survey.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
 #include "base/async.h"
 #include "base/limits.h"
+#include "base/quantities.h"
 #include "log/deputation.h"
 
 namespace varve {
@@ -56,6 +60,47 @@ void NoteSlowReads(const client::Info& leader, ClusterReport& report) {
   }
 }
 
+std::vector<std::string> Split(const std::string& text, char separator) {
+  return absl::StrSplit(text, separator, absl::SkipEmpty());
+}
+
+void NoteLimits(const NodeReport& node, std::vector<std::string>& notes) {
+  // The errors that tell of the cluster's state, and not of a request's.
+  constexpr auto kCauses = std::to_array<std::pair<std::string_view, std::string_view>>({
+      {"OVERLOADED", "it is sent more than it or the leader can take"},
+      {"UNAVAILABLE", "the store does not answer, or cannot keep up with uncached reads"},
+      {"LAGGING", "it could not show that it was fresh"},
+      {"NOLEADER", "it reached no leader in time"},
+  });
+  const client::Info& info = *node.info;
+  if (info.Text("varve_writes_slowed_by") == "flush") {
+    notes.emplace_back("writes are slowed, since the leader's flush to the store is behind");
+  }
+  if (info.Integer("varve_waiting_reads") > 0) {
+    notes.push_back(fmt::format("reads at {} wait for memory. See --client-buffers", node.name));
+  }
+  const std::vector<std::string> words = Split(info.Text("varve_recent_errors"), ' ');
+  for (const auto& [word, cause] : kCauses) {
+    if (std::ranges::count(words, word) == 0) continue;
+    notes.push_back(fmt::format("{} has lately answered {}: {}", node.name, word, cause));
+  }
+}
+
+void NoteLeadersView(const client::Info& leader, ClusterReport& report) {
+  NoteSlowReads(leader, report);
+  for (const std::string& name : Split(leader.Text("varve_gone_nodes"), ',')) {
+    report.notes.push_back(name + " has left in the last 10 minutes");
+  }
+  if (leader.Text("varve_keys").empty()) return;  // It runs 0.4.0, or the user has prefixes.
+  const std::vector<std::string> deputies = Split(leader.Text("varve_deputies"), ',');
+  report.summary = fmt::format(
+      "About {} keys, and {} in tables and blobs. Deputies: {}. Fresh reads wait for the {}, and "
+      "commits for the {}.",
+      leader.Integer("varve_keys"), FormatSize(leader.Integer("varve_stored_bytes")),
+      deputies.empty() ? "none" : fmt::to_string(fmt::join(deputies, ", ")),
+      leader.Text("varve_read_proof"), leader.Text("varve_commit_proof"));
+}
+
 void Diagnose(ClusterReport& report) {
   int leaders = 0;
   std::set<std::string> store_states;
@@ -72,8 +117,10 @@ void Diagnose(ClusterReport& report) {
       continue;
     }
     DiagnoseNode(node, report.problems);
-    if (node.info->Text("varve_role") == "leader" && ++leaders == 1)
-      NoteSlowReads(*node.info, report);
+    NoteLimits(node, report.notes);
+    if (node.info->Text("varve_role") == "leader" && ++leaders == 1) {
+      NoteLeadersView(*node.info, report);
+    }
     if (awaited.empty()) awaited = node.info->Text("varve_awaited_nodes");
     if (!node.lagging()) store_states.insert(node.info->Text("varve_store"));
     // A node that has never been fresh has a lag that means nothing.
@@ -103,9 +150,15 @@ Json ToJson(const NodeReport& node) {
   json["lagging"] = node.lagging();
   for (const std::string field :
        {"epoch", "lag_ms", "applied_ts", "horizon_ts", "checkpoint_id", "checkpoint_ts",
-        "checkpoints_adopted", "ingest_bytes", "format", "newest_format"}) {
+        "checkpoints_adopted", "ingest_bytes", "format", "newest_format", "keys", "stored_bytes"}) {
     json[field] = node.info->Integer("varve_" + field);
   }
+  for (const std::string field : {"reads_per_second", "writes_per_second", "errors_per_second",
+                                  "read_p99_ms", "write_p99_ms"}) {
+    json[field] = node.info->Real("varve_" + field);
+  }
+  json["recent_errors"] = Split(node.info->Text("varve_recent_errors"), ' ');
+  json["deputies"] = Split(node.info->Text("varve_deputies"), ',');
   const std::optional<double> hit_rate = node.cache_hit_rate();
   json["cache_hit_rate"] = hit_rate ? Json(*hit_rate) : Json();
   return json;
@@ -124,6 +177,7 @@ std::string ToJson(const ClusterReport& report) {
   Json json = {{"healthy", report.problems.empty()},
                {"problems", report.problems},
                {"notes", report.notes},
+               {"summary", report.summary},
                {"now_ts", report.now.value},
                {"nodes", Json::array()},
                {"pins", report.pins ? Json::array() : Json()}};

@@ -37,8 +37,10 @@ struct ClusterReport {
   Timestamp now;
   // Empty if there is one leader, and every node answers and is fresh, and writes commit.
   std::vector<std::string> problems;
-  // What makes a healthy cluster slower than its settings allow.
+  // What holds reads or writes back, and the nodes that have gone. They change no verdict.
   std::vector<std::string> notes;
+  // The data's size, the deputies and what requests wait for, as the leader has them.
+  std::string summary;
 };
 
 // docs/command-line.md describes the fields.

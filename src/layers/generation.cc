@@ -127,12 +127,18 @@ void Generation::AddGroup(Keys& keys, std::span<const RowView> rows) {
   PrefetchChains(keys.index, {hashes.data(), hashes.size()});
 
   boost::container::static_vector<const KeyNode*, KeyTree::kGroupKeys> new_keys;
+  int64_t keys_added = 0;
   for (size_t i = 0; i < rows.size(); ++i) {
     const RowView& row = rows[i];
     KeyNode* node = keys.index.Find(row.key, hashes[i]);
     const RowNode* older = node == nullptr ? nullptr : node->newest();
     const Timestamp previous_ts = older == nullptr ? after_ts_ : older->ts();
     INVARIANT_LT(previous_ts, row.ts, "a row is newer than the cut and than its key's other rows");
+
+    const bool deletes = row.kind == RowKind::kDelete;
+    if (older == nullptr || (older->kind() == RowKind::kDelete) != deletes) {
+      keys_added += deletes ? -1 : 1;
+    }
 
     const RowNode* added = RowNode::Create(row_arena_, row, older);
     if (node != nullptr) {
@@ -148,6 +154,7 @@ void Generation::AddGroup(Keys& keys, std::span<const RowView> rows) {
     if (&keys == &spaces_[Space::kRows]) commit_order_.Append(node, added);
   }
   keys.sorted.Insert({new_keys.data(), new_keys.size()});
+  if (&keys == &spaces_[Space::kRows]) keys_added_.fetch_add(keys_added, std::memory_order_relaxed);
 }
 
 std::optional<RowView> Generation::Find(Space space, std::string_view key, uint64_t key_hash,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <span>
@@ -47,6 +48,10 @@ class Generation {
   // Only the thread that adds may call, until no more are added.
   const Sizes& sizes() const { return sizes_; }
 
+  // How many keys its rows add, if each key that it first writes was absent before, and each that
+  // it first deletes was present. Any thread may call.
+  int64_t keys_added() const { return keys_added_.load(std::memory_order_relaxed); }
+
   // Copies the rows. Each must be newer than its key's other rows. Many at once cost less each,
   // because their misses of the processor's cache overlap.
   void Add(Space space, std::span<const RowView> rows);
@@ -85,6 +90,7 @@ class Generation {
   CommitOrder commit_order_{row_arena_};
   Timestamp after_ts_;
   Sizes sizes_;
+  std::atomic<int64_t> keys_added_ = 0;
 };
 
 }  // namespace varve

@@ -22,9 +22,13 @@ bool Throttle::IsFull(const View& view) const {
          std::ranges::any_of(view.generations, has_rows);
 }
 
+size_t Throttle::Room(const View& view) const {
+  return limit_bytes_ - std::min(view.ingest_bytes(), limit_bytes_ - 1);
+}
+
 void Throttle::Charge(size_t bytes, const View& view, Timestamp now) {
-  const size_t room = limit_bytes_ - std::min(view.ingest_bytes(), limit_bytes_ - 1);
-  if (bytes == 0 || view.generations.size() == 1 || room >= slow_room_bytes_) return;
+  if (bytes == 0 || !Slows(view)) return;
+  const size_t room = Room(view);
   REACHED("sequencer.throttled");
   const Duration flushing = now - view.generations[1]->after_ts();
   const double share = static_cast<double>(bytes) / static_cast<double>(std::max(room, bytes));

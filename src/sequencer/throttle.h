@@ -18,6 +18,11 @@ class Throttle {
   // Whether ingest has no room at all, until a pickup.
   bool IsFull(const View& view) const;
 
+  // Whether ingest is so near its limit that commits are slowed. Any thread may call.
+  bool Slows(const View& view) const {
+    return view.generations.size() > 1 && Room(view) < slow_room_bytes_;
+  }
+
   // No commit should be admitted before this.
   Instant open_at() const { return open_at_; }
 
@@ -27,6 +32,8 @@ class Throttle {
   void Reset() { open_at_ = kLongAgo; }
 
  private:
+  size_t Room(const View& view) const;
+
   size_t limit_bytes_;
   size_t slow_room_bytes_;
   Duration longest_pause_;

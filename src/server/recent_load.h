@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/executor.h"
 #include "base/task.h"
 #include "server/request_stats.h"
 
@@ -22,7 +23,8 @@ class RecentLoad {
     double PerSecond(uint64_t count) const;
   };
 
-  RecentLoad(const RequestStats& stats, Instant now) : stats_(stats), older_{now}, newer_{now} {}
+  explicit RecentLoad(const RequestStats& stats, Instant now = Now())
+      : stats_(stats), older_{now}, newer_{now} {}
 
   // Forgets what came before the last call.
   void Mark(Instant now);

@@ -36,6 +36,8 @@ Server::Server(Node& node, const Cache& cache, const std::vector<EventLoop*>& lo
   loops_.front()->Post([this, listener = std::move(listener)]() mutable {
     acceptor_ = std::make_unique<resp::Acceptor>(service_, std::move(listener),
                                                  std::bind_front(&Server::Assign, this));
+    marking_ = std::make_unique<TaskScope>();
+    marking_->Spawn(service_.load.KeepMarking());
   });
 }
 
@@ -62,6 +64,7 @@ Task<> Server::Drain(Duration patience) {
 }
 
 Task<> Server::Stop() {
+  co_await DestroyOn(*loops_.front(), marking_);
   co_await DestroyOn(*loops_.front(), acceptor_);
   for (size_t i = 0; i < loops_.size(); ++i) co_await DestroyOn(*loops_[i], workers_[i]);
 }

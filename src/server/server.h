@@ -44,6 +44,7 @@ class Server {
   // Each is touched only on its own loop. The acceptor's is the first.
   std::vector<std::unique_ptr<resp::Worker>> workers_;
   std::unique_ptr<resp::Acceptor> acceptor_;
+  std::unique_ptr<TaskScope> marking_;  // Of the recent load, on the first loop.
   size_t assigned_ = 0;
 };
 

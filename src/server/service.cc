@@ -7,9 +7,13 @@
 #include <cmath>
 #include <fstream>
 
+#include <fmt/ranges.h>
+
 #include "base/counter.h"
 #include "base/limits.h"
 #include "log/deputation.h"
+#include "sequencer/throttle.h"
+#include "server/data_size.h"
 
 namespace varve::resp {
 namespace {
@@ -61,10 +65,13 @@ void AddProcess(const Service& service, std::vector<InfoField>& fields) {
 
   Section clients(fields, "Clients");
   clients.Add("connected_clients", service.connections.load(), "Open client connections");
+  clients.Add("blocked_clients", 0, "No command blocks");
   clients.Add("maxclients", service.options.max_connections, "The limit on client connections");
 
   Section memory(fields, "Memory");
-  memory.Add("used_memory_rss", ResidentBytes(), "Resident memory, in bytes");
+  const int64_t resident = ResidentBytes();
+  memory.Add("used_memory", resident, "The same as used_memory_rss");
+  memory.Add("used_memory_rss", resident, "Resident memory, in bytes");
   memory.Add("varve_buffer_bytes", service.memory.used(), "Memory held by client connections");
   memory.Add("varve_read_bytes", service.reads.held(), "Memory set aside for reads");
   memory.Add("varve_waiting_reads", service.reads.waiting(), "Reads that are waiting for memory");
@@ -76,6 +83,51 @@ void AddProcess(const Service& service, std::vector<InfoField>& fields) {
   Section cpu(fields, "CPU");
   cpu.Add("used_cpu_sys", Seconds(usage.ru_stime), "CPU seconds in the kernel", true);
   cpu.Add("used_cpu_user", Seconds(usage.ru_utime), "CPU seconds outside the kernel", true);
+}
+
+void AddLoad(const Service& service, std::vector<InfoField>& fields) {
+  Section stats(fields, "Stats");
+  for (const Counter* counter : Counter::All()) {
+    const auto add_as = [&](const char* name) {
+      stats.Add(name, counter->total(), counter->help(), true);
+    };
+    if (counter->name() == "commands") add_as("total_commands_processed");
+    if (counter->name() == "accepted_connections") add_as("total_connections_received");
+  }
+  const RecentLoad::Summary recent = service.load.Summarize(Now());
+  uint64_t errors = 0;
+  std::vector<std::string> words;
+  for (const auto& [word, count] : recent.errors) {
+    errors += count;
+    words.push_back(word);
+  }
+  const auto add_rate = [&](const char* name, uint64_t count, std::string_view help) {
+    stats.Add(name, std::round(10 * recent.PerSecond(count)) / 10, help);
+  };
+  add_rate("varve_reads_per_second", recent.reads.count(), "Reads, over the last 5 to 10 s");
+  add_rate("varve_writes_per_second", recent.writes.count(), "Writes, over that time");
+  add_rate("varve_errors_per_second", errors, "Error replies, over that time");
+  stats.Add("varve_read_p99_ms", recent.reads.PercentileMs(0.99), "The p99 of those reads");
+  stats.Add("varve_write_p99_ms", recent.writes.PercentileMs(0.99), "The p99 of those writes");
+  stats.Add("varve_recent_errors", fmt::to_string(fmt::join(words, " ")),
+            "The first words of those errors");
+}
+
+void AddKeyspace(const View& view, std::vector<InfoField>& fields) {
+  const DataSize size = DataSize::Of(view);
+  Section keyspace(fields, kKeyspaceSection);
+  keyspace.Add("db0", fmt::format("keys={},expires=0,avg_ttl=0", size.keys), "As in Redis");
+  keyspace.Add("varve_keys", size.keys, "An estimate of the number of keys");
+  keyspace.Add("varve_stored_bytes", size.stored_bytes, "The checkpoint's tables and blobs");
+}
+
+std::string GoneNodes(const Node& node) {
+  const std::vector<Member> live = node.members();
+  std::vector<std::string> names;
+  for (const Member& member : node.recent_members()) {
+    if (std::ranges::count(live, member.name, &Member::name) == 0) names.push_back(member.name);
+  }
+  return fmt::to_string(fmt::join(names, ","));
 }
 
 void AddPins(const View& view, Section& varve) {
@@ -154,6 +206,10 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
   varve.Add("varve_leader", view->leadership->name, "The node that leads this epoch");
   varve.Add("varve_epoch", view->leadership->epoch.number, "Rises with each change of leader");
   AddProofs(node, *view, varve);
+  varve.Add("varve_writes_slowed_by",
+            view->leading && Throttle(node.tuning()).Slows(*view) ? "flush" : "",
+            "Why this node, as leader, holds writes back");
+  varve.Add("varve_gone_nodes", GoneNodes(node), "Nodes that left in the last 10 minutes");
   varve.Add("varve_awaited_nodes", node.awaited(),
             "The last leader and its deputies, while this node needs one of them to take over");
   std::string reigns;
@@ -185,6 +241,8 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
 std::vector<InfoField> Service::Info() const {
   std::vector<InfoField> fields;
   AddProcess(*this, fields);
+  AddLoad(*this, fields);
+  AddKeyspace(*node.view(), fields);
   AddNode(*this, fields);
   Section counters(fields, "Counters");
   for (const Counter* counter : Counter::All()) {

@@ -12,6 +12,7 @@
 #include "server/client_list.h"
 #include "server/info.h"
 #include "server/options.h"
+#include "server/recent_load.h"
 #include "server/request_stats.h"
 #include "server/scan_table.h"
 #include "server/slow_log.h"
@@ -20,6 +21,8 @@ namespace varve::resp {
 
 // The Redis release whose behaviour the plain commands follow. Clients choose features by it.
 inline constexpr std::string_view kRedisVersion = "7.0.0";
+// The section of INFO that counts all keys, which a user with prefixes is not shown.
+inline constexpr std::string_view kKeyspaceSection = "Keyspace";
 inline constexpr size_t kMaxScanCursors = 8'192;
 
 // What all of a node's connections share.
@@ -39,6 +42,7 @@ struct Service {
   Alarm overflow;  // Rung when `memory` is exceeded.
   ReadBudget reads{memory};
   RequestStats stats;
+  RecentLoad load{stats};
   SlowLog slow_log;
   ClientList clients;
 };

@@ -36,6 +36,14 @@ def each(browser, selector, expression="element.innerText"):
     return browser.execute_script(script, selector)
 
 
+def test_the_page_asks_for_the_password(browser, start_cluster, tmp_path):
+    (tmp_path / "password").write_text("sesame")
+    options = {"password_file": tmp_path / "password", "client_options": {"password": "sesame"}}
+    [node] = start_cluster(1, **options).nodes
+    browser.get(node.url.replace("//", "//default:sesame@"))
+    wait_until(lambda: each(browser, "#summary") == ["Healthy: 1 node"])
+
+
 def test_the_timeline_follows_checkpoints_and_pins(browser, steady_cluster):
     node = steady_cluster.follower()
     node.call("PUT", "secret-key", "secret-value")
@@ -45,6 +53,8 @@ def test_the_timeline_follows_checkpoints_and_pins(browser, steady_cluster):
         f"{member.name}\n{member.address}" for member in steady_cluster.nodes
     ]
     assert len(each(browser, "#nodes .leader")) == 1
+    assert "in tables and blobs" in each(browser, "#overview")[0]
+    wait_until(lambda: node.call("GET", "secret-key") and "p99" in each(browser, "#nodes")[0])
 
     def widths(selector):
         return each(browser, selector, "element.getBoundingClientRect().width")

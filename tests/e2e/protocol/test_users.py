@@ -6,6 +6,7 @@ import threading
 
 import pytest
 import redis
+import varve
 from harness import fetch, wait_until
 from harness import varve as run
 
@@ -118,7 +119,8 @@ WITHOUT_KEYS = """
 """
 FOR_ALL_KEYS = """
     SCAN 0; SCAN 0 MATCH app*; SCAN 0 MATCH */1; RANGE LATEST; RANGE LATEST FROM app/;
-    RANGE LATEST TO app/9 REV; DIGEST LATEST; SLOWLOG GET; CHECKPOINT; STEPDOWN; UPGRADE 4
+    RANGE LATEST TO app/9 REV; DIGEST LATEST; SLOWLOG GET; CHECKPOINT; STEPDOWN; UPGRADE 4;
+    DBSIZE
 """
 
 
@@ -290,8 +292,14 @@ def test_the_status_page_needs_a_user_with_no_prefixes(start):
         wait_until(lambda path=path: fetch(node.url + path)[0] == 200, path)
 
 
-def test_the_tools_take_a_user(node, tmp_path):
-    node.call("SET", "app/2", "v")
+def test_the_python_client_and_the_tools_take_a_user(node, tmp_path):
+    with varve.connect(node.address, user="app", password="app-1") as db:
+        db.put("app/2", "v")
+        assert [row.key for row in db.scan(prefix="app/")] == [b"app/1", b"app/2"]
+        with pytest.raises(varve.NoPermissionError, match="outside the prefixes"):
+            db.put("hidden/1", "v")
+    with pytest.raises(varve.WrongPasswordError):
+        varve.connect(node.address, user="viewer", password="app-1")
 
     def tool(user, *arguments, **options):
         (tmp_path / user).write_text(f"{user}-1")

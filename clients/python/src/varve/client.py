@@ -46,6 +46,7 @@ _TIMESTAMPED_READS = {"GETAT", "RANGE", "DIGEST"}
 def connect(
     nodes: str | Sequence[str] = "127.0.0.1:7400",
     *,
+    user: str | None = None,
     password: str | None = None,
     tls: bool = False,
     tls_ca: str | os.PathLike[str] | None = None,
@@ -65,11 +66,13 @@ def connect(
     addresses = nodes.replace(",", " ").split() if isinstance(nodes, str) else nodes
     if not addresses:
         raise ValueError("give the address of at least one node")
+    if user and not password:
+        raise ValueError("a user needs a password")
     if tls_ca == "":
         raise ValueError("tls_ca is empty: give a PEM file, or None")
     authority = None if tls_ca is None else str(Path(tls_ca).absolute())
     secure = tls or tls_ca is not None
-    router = Router(addresses, Access(password, secure, authority, timeout, strict_deadlines))
+    router = Router(addresses, Access(password, secure, authority, timeout, strict_deadlines, user))
     router.start()
     return Client(router, patience)
 

@@ -204,7 +204,7 @@ Task<Status> RunConfig(Call call) {
 constexpr CommandSpec kConfigSet{"config", -2, UserRole::kAdmin, RunConfigSet, kChanges};
 
 const CommandSpec* RefineConfig(const Request& request) {
-  if (const CommandSpec* spec = RefineSlowLogConfig(request)) return spec;
+  if (const CommandSpec* spec = RefineNodeConfig(request)) return spec;
   return IsWord(request[1], "set") ? &kConfigSet : nullptr;
 }
 

@@ -36,10 +36,11 @@ class InfoText {
   std::string text_;
 };
 
-void AddFields(const Service& service, InfoText& info) {
+void AddFields(const Client& client, InfoText& info) {
   std::string_view section;
   bool wanted = false;
-  for (const InfoField& field : service.Info()) {
+  for (const InfoField& field : client.service.Info()) {
+    if (field.section == kKeyspaceSection && client.user().confined()) continue;
     if (std::exchange(section, field.section) != field.section) wanted = info.Begin(section);
     if (!wanted) continue;
     std::visit([&](const auto& value) { info.Line("{}:{}", field.name, value); }, field.value);
@@ -71,7 +72,7 @@ void AddLatencyStats(const RequestStats& stats, InfoText& info) {
 Status RunInfo(Call call) {
   const Service& service = call.client.service;
   InfoText info(call.request);
-  AddFields(service, info);
+  AddFields(call.client, info);
   if (info.Begin("Commandstats", /*is_default=*/false)) AddCommandStats(service.stats, info);
   if (info.Begin("Errorstats")) {
     for (const auto& [word, count] : service.stats.Errors()) {

@@ -1,4 +1,4 @@
-// Redis's commands for looking into one node: its slow log, its clients and its time.
+// Redis's commands for looking into one node: its slow log, its clients, its time and its size.
 #include "server/commands/redis/inspection.h"
 
 #include <algorithm>
@@ -6,6 +6,7 @@
 #include <set>
 
 #include "server/commands/arguments.h"
+#include "server/data_size.h"
 
 namespace varve::resp {
 namespace {
@@ -200,12 +201,27 @@ Status RunTime(Call call) {
   return kOk;
 }
 
+Status RunDbSize(Call call) {
+  call.reply.Integer(DataSize::Of(*call.client.service.node.view()).keys);
+  return kOk;
+}
+
+// Valkey's tools ask for this before they count keys.
+Status GetDatabases(Call call) {
+  call.reply.Map(1);
+  call.reply.Bulk("databases");
+  call.reply.Bulk("1");
+  return kOk;
+}
+
+constexpr CommandSpec kGetDatabases{"config", -2, UserRole::kRead, GetDatabases, kKeyless};
 constexpr CommandSpec kListClients{"client", -2, UserRole::kAdmin, ListClients};
 constexpr CommandSpec kKillClients{"client", -2, UserRole::kAdmin, KillClients};
 constexpr CommandSpec kGetThreshold{"config", -2, UserRole::kRead, GetThreshold, kKeyless};
 constexpr CommandSpec kSetThreshold{"config", -2, UserRole::kAdmin, SetThreshold};
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"dbsize", 1, UserRole::kRead, RunDbSize, kReadsRows},
     {"slowlog", -2, UserRole::kAdmin, RunSlowLog},
     {"time", 1, UserRole::kRead, RunTime, kQueues | kKeyless},
 });
@@ -217,7 +233,10 @@ const CommandSpec* RefineClient(const Request& request) {
   return IsWord(request[1], "kill") ? &kKillClients : nullptr;
 }
 
-const CommandSpec* RefineSlowLogConfig(const Request& request) {
+const CommandSpec* RefineNodeConfig(const Request& request) {
+  if (request.size() == 3 && IsWord(request[1], "get") && IsWord(request[2], "databases")) {
+    return &kGetDatabases;
+  }
   if (request.size() < 3 || !IsWord(request[2], kThresholdName)) return nullptr;
   if (request.size() == 3 && IsWord(request[1], "get")) return &kGetThreshold;
   const bool alone =

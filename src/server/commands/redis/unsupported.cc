@@ -32,7 +32,7 @@ constexpr auto kOmissions = std::to_array<Omission>({
      "publishing and subscribing are not supported"},
     {" eval evalsha fcall function script ",
      "scripts are not supported: use COMMIT, or WATCH and MULTI"},
-    {" dbsize flushall flushdb keys randomkey ",
+    {" flushall flushdb keys randomkey ",
      "commands on all keys at once are not supported: use SCAN, RANGE or DIGEST"},
     {" cluster ", "This instance has cluster support disabled: every node takes every key"},
 });
