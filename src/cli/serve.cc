@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/certificate.h"
+#include "cli/cursor_asker.h"
 #include "cli/exit.h"
 #include "cli/node_process.h"
 #include "cli/options.h"
@@ -108,6 +109,8 @@ Task<Status> Serve(ServeOptions options) {
   StopSignals signals(/*hears_ignored_hang_up=*/true);
   const SignalDeadline signal_deadline;
   std::optional<ExitDeadline> deadline;
+  CursorAsker asker(*secrets, page_tls);
+  options.server.ask_about_cursor = std::bind_front(&CursorAsker::Ask, &asker);
   NodeProcess process(options, *secrets);
   const StatusPort status_port(process, std::move(ports.http), *secrets,
                                {.served = options.http_tls ? tls : nullptr, .dialled = page_tls});

@@ -5,10 +5,12 @@
 #include <optional>
 #include <string>
 
+#include "base/future.h"
 #include "base/types.h"
 #include "catalog/identity.h"
 #include "net/tls.h"
 #include "server/access/accounts.h"
+#include "server/scan_table.h"
 
 namespace varve {
 
@@ -23,6 +25,10 @@ struct ServerOptions {
   // For INFO. Any thread may call them.
   std::function<bool()> cut_off_from_store = [] { return false; };
   std::function<std::string()> refused_folders = [] { return std::string(); };
+  // Asks the node at a client address what one of its SCAN cursors stands for. Any thread may call.
+  std::function<Future<Result<std::optional<resp::ScanPosition>>>(std::string address,
+                                                                  uint64_t cursor)>
+      ask_about_cursor;
 };
 
 }  // namespace varve

@@ -1,5 +1,6 @@
 #include "server/scan_table.h"
 
+#include "base/envelope.h"
 #include "base/executor.h"
 
 namespace varve::resp {
@@ -9,7 +10,7 @@ uint64_t ScanTable::Add(ScanPosition position) {
   const std::lock_guard lock(mutex_);
   uint64_t cursor = 0;
   while (cursor == 0 || index_.contains(cursor)) {
-    cursor = Executor::Current().Random() & kLargestExactDouble;
+    cursor = ((Executor::Current().Random() * kMarks) + node_mark_) & kLargestExactDouble;
   }
   index_[cursor] = unused_.insert(unused_.end(), {cursor, std::move(position)});
   Trim(unused_);
@@ -25,6 +26,8 @@ std::optional<ScanPosition> ScanTable::Use(uint64_t cursor) {
   Trim(used_);
   return item->position;
 }
+
+uint64_t ScanTable::MarkOf(std::string_view node_name) { return Checksum(node_name) % kMarks; }
 
 void ScanTable::Trim(std::list<Item>& items) {
   if (items.size() <= capacity_) return;

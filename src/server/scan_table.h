@@ -22,9 +22,15 @@ struct ScanPosition {
 class ScanTable {
  public:
   // Keeps this many of the newest unused cursors, and as many used ones.
-  explicit ScanTable(size_t capacity) : capacity_(capacity) {}
+  explicit ScanTable(size_t capacity, std::string_view node_name = {})
+      : capacity_(capacity), node_mark_(MarkOf(node_name)) {}
 
-  // A random cursor from 1 to 2^53 - 1, which neither another node nor a later run will know.
+  // Whether the cursor may be that node's. One name in 256 passes by chance.
+  static bool MayBeFrom(uint64_t cursor, std::string_view node_name) {
+    return cursor % kMarks == MarkOf(node_name);
+  }
+
+  // A cursor from 1 to 2^53 - 1, so random that neither another node nor a later run will know it.
   uint64_t Add(ScanPosition position);
   std::optional<ScanPosition> Use(uint64_t cursor);
 
@@ -35,9 +41,13 @@ class ScanTable {
     bool used = false;
   };
 
+  static constexpr uint64_t kMarks = 256;
+
+  static uint64_t MarkOf(std::string_view node_name);
   void Trim(std::list<Item>& items);
 
   const size_t capacity_;
+  const uint64_t node_mark_;
   std::mutex mutex_;
   std::list<Item> unused_;  // Oldest first.
   std::list<Item> used_;

@@ -37,7 +37,7 @@ struct Service {
   const std::chrono::steady_clock::time_point started = std::chrono::steady_clock::now();
   std::atomic<size_t> connections = 0;
   std::atomic<int64_t> last_client_id = 0;
-  ScanTable scans{kMaxScanCursors};
+  ScanTable scans{kMaxScanCursors, node.self().name};
   MemoryBudget memory{options.buffer_bytes};
   Alarm overflow;  // Rung when `memory` is exceeded.
   ReadBudget reads{memory};

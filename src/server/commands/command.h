@@ -47,6 +47,8 @@ struct Reader {
   // Says what to read. The read's `when` starts as the call's, and its keys may lie in the request.
   Status (*plan)(const Call& call, Read& read);
   std::variant<Teller, SlowTeller> tell;
+  // For a request that cannot be planned without a wait: the spec to run instead, or null.
+  const CommandSpec* (*divert)(const Client& client, const Request& request) = nullptr;
 };
 
 using Immediate = Status (*)(Call call);

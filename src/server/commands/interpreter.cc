@@ -115,6 +115,9 @@ Result<const CommandSpec*> Interpreter::Admit(const Request& request, IsStale is
         "WITHDEADLINE takes another command, and then MAXTS or NOTAFTER and a timestamp");
   }
   ASSIGN_OR_RETURN(const CommandSpec* spec, Recognize(request));
+  if (const auto* reader = std::get_if<Reader>(&spec->handler); reader && reader->divert) {
+    if (const CommandSpec* other = reader->divert(client_, request)) spec = other;
+  }
   if (!client_.needs_login()) RETURN_IF_ERROR(Permit(client_.user(), *spec, request));
   if (client_.multi && spec->name == "exec") {
     RETURN_IF_ERROR(Permit(client_.user(), *client_.multi, client_.watches));

@@ -132,7 +132,10 @@ def test_scan_matches_the_same_keys_as_redis(db, redis_port, connect):
         assert db("SCAN", *words) == theirs("SCAN", *words)
 
 
-def test_one_scan_sees_one_timestamp_on_any_connection_of_its_node(db, node, connect, key):
+def test_one_scan_sees_one_timestamp_at_any_node(db, shared_cluster, connect, key):
+    nodes = shared_cluster.nodes
+    wait_until(lambda: all(len(node.call("NODES")) == len(nodes) for node in nodes))
+    turns = itertools.cycle([nodes[0], *nodes])
     keys = [b"%b%02d" % (key, i) for i in range(30)]
     db("MSET", *[word for k in keys for word in (k, 1)])
     options = ["MATCH", key.replace(b"[", b"\\[") + b"*", "COUNT", 7]
@@ -140,7 +143,7 @@ def test_one_scan_sees_one_timestamp_on_any_connection_of_its_node(db, node, con
     db.pipeline(("DEL", *keys), ("SET", key + b"99", 1))
     while cursor != b"0":
         assert int(cursor) < 2**53
-        cursor, page = connect(node)("SCAN", cursor, *options)
+        cursor, page = connect(next(turns))("SCAN", cursor, *options)
         found += page
     assert found == keys
     assert "invalid cursor" in db("SCAN", 12345).text

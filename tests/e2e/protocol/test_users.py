@@ -119,8 +119,8 @@ WITHOUT_KEYS = """
 """
 FOR_ALL_KEYS = """
     SCAN 0; SCAN 0 MATCH app*; SCAN 0 MATCH */1; RANGE LATEST; RANGE LATEST FROM app/;
-    RANGE LATEST TO app/9 REV; DIGEST LATEST; SLOWLOG GET; CHECKPOINT; STEPDOWN; UPGRADE 4;
-    DBSIZE
+    RANGE LATEST TO app/9 REV; DIGEST LATEST; SLOWLOG GET; SCANPOSITION 1;
+    DBSIZE; CHECKPOINT; STEPDOWN; UPGRADE 4
 """
 
 
@@ -152,6 +152,17 @@ def test_another_users_scan_cursor_leads_to_no_key_outside(node, log_in):
     cursor, _ = log_in("boss")("SCAN", 0, "COUNT", 1)
     assert word(app("SCAN", cursor)) == "NOPERM"
     assert app("SCAN", cursor, "MATCH", "app/*") == [b"0", [b"app/2"]]
+
+
+def test_a_users_scan_goes_on_at_another_node(start):
+    nodes = start(2).nodes
+    wait_until(lambda: all(len(node.call("NODES")) == 2 for node in nodes))
+    nodes[0].call("MSET", "app/1", "", "app/2", "", "hidden/1", "")
+    first, second = (node.client(username="app", password="app-1") for node in nodes)
+    cursor, _ = first.scan(0, "app/*", 1)
+    with pytest.raises(redis.exceptions.NoPermissionError):
+        second.scan(cursor)
+    assert second.scan(cursor, "app/*") == (0, [b"app/2"])
 
 
 def test_exec_is_refused_if_a_right_went_after_the_commands_were_queued(node, log_in):
@@ -295,7 +306,8 @@ def test_the_status_page_needs_a_user_with_no_prefixes(start):
 def test_the_python_client_and_the_tools_take_a_user(node, tmp_path):
     with varve.connect(node.address, user="app", password="app-1") as db:
         db.put("app/2", "v")
-        assert [row.key for row in db.scan(prefix="app/")] == [b"app/1", b"app/2"]
+        with db.snapshot() as snapshot:
+            assert [row.key for row in snapshot.scan(prefix="app/")] == [b"app/1", b"app/2"]
         with pytest.raises(varve.NoPermissionError, match="outside the prefixes"):
             db.put("hidden/1", "v")
     with pytest.raises(varve.WrongPasswordError):

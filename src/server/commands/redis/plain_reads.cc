@@ -105,34 +105,101 @@ Task<Matches> MatchingKeys(const Page& page, std::string_view pattern) {
   co_return matches;
 }
 
-Status PlanScan(const Call& call, Read& read) {
-  ASSIGN_OR_RETURN(const ScanOptions options, ParseScan(call.request));
+Error UnknownCursor() {
+  return Invalid(
+      "invalid cursor: no live node gave it out, or that node has forgotten it; start again from "
+      "0, or use RANGE, which keeps nothing on a node");
+}
+
+RangeQuery QueryOf(const ScanOptions& options, const std::optional<ScanPosition>& position) {
   RangeQuery query{
       .range = {.prefix = GlobPrefix(options.pattern)}, .limit = options.count, .keys_only = true};
+  if (position) query.range.lower = {position->after_key, false};
+  return query;
+}
+
+Status PlanScan(const Call& call, Read& read) {
+  ASSIGN_OR_RETURN(const ScanOptions options, ParseScan(call.request));
+  std::optional<ScanPosition> position;
   if (options.cursor != 0) {
-    std::optional<ScanPosition> position = call.client.service.scans.Use(options.cursor);
-    if (!position) {
-      return Invalid(
-          "invalid cursor: this node did not give it out, or has forgotten it; start again from 0, "
-          "or use RANGE, which can go on at any node");
-    }
+    position = call.client.service.scans.Use(options.cursor);
+    if (!position) return UnknownCursor();
     read.when = When::At(position->ts);
-    query.range.lower = {std::move(position->after_key), false};
   }
   // No key has any other type, so there is then nothing to read.
-  if (options.wants_strings) read.query = std::move(query);
+  if (options.wants_strings) read.query = QueryOf(options, position);
   return kOk;
 }
 
-Task<> TellScan(const Read& read, Call call) {
-  const Page none;
-  const Page& page = std::holds_alternative<Page>(read.other) ? std::get<Page>(read.other) : none;
+Task<> TellPage(const Page& page, Call call) {
   const auto [keys, next] = co_await MatchingKeys(page, ParseScan(call.request)->pattern);
   ScanTable& scans = call.client.service.scans;
   call.reply.Array(2);
   call.reply.Bulk(std::to_string(next ? scans.Add({page.ts, *next}) : 0));
   call.reply.Array(keys.size());
   for (const std::string_view key : keys) call.reply.Bulk(key);
+}
+
+Task<> TellScan(const Read& read, Call call) {
+  const Page none;
+  co_await TellPage(std::holds_alternative<Page>(read.other) ? std::get<Page>(read.other) : none,
+                    call);
+}
+
+// Behind a balancer, the page before may have come from another node.
+Task<Result<ScanPosition>> AskOtherNodes(const Service& service, uint64_t cursor) {
+  std::vector<Future<Result<std::optional<ScanPosition>>>> answers;
+  for (const Member& member : service.node.members()) {
+    if (member.name == service.node.self().name) continue;
+    if (!ScanTable::MayBeFrom(cursor, member.name)) continue;
+    answers.push_back(service.options.ask_about_cursor(member.client_address, cursor));
+  }
+  Error failure = UnknownCursor();
+  for (auto& answer : answers) {
+    const Result<std::optional<ScanPosition>> position = co_await answer;
+    if (!position.ok()) {
+      failure = MakeError(ErrorCode::kUnavailable, "the node that gave this cursor was asked: {}",
+                          position.error().message);
+    } else if (const std::optional<ScanPosition>& known = *position) {
+      co_return *known;
+    }
+  }
+  co_return failure;
+}
+
+Task<Status> RunScanOfOtherNode(Call call) {
+  CO_ASSIGN_OR_RETURN(const ScanOptions options, ParseScan(call.request));
+  CO_RETURN_IF_ERROR(call.client.user().CheckRange(QueryOf(options, std::nullopt).range));
+  CO_ASSIGN_OR_RETURN(const ScanPosition position,
+                      co_await AskOtherNodes(call.client.service, options.cursor));
+  Page page;
+  if (options.wants_strings) {
+    CO_ASSIGN_OR_RETURN(page, co_await call.client.session.Range(When::At(position.ts),
+                                                                 QueryOf(options, position)));
+  }
+  co_await TellPage(page, call);
+  co_return kOk;
+}
+
+constexpr CommandSpec kScanOfOtherNode{"scan", -2, UserRole::kRead, RunScanOfOtherNode,
+                                       kReadsRows | kChecksPrefixes};
+
+const CommandSpec* DivertScan(const Client& client, const Request& request) {
+  const Result<ScanOptions> options = ParseScan(request);
+  const bool is_unknown =
+      options.ok() && options->cursor != 0 && !client.service.scans.Use(options->cursor);
+  return is_unknown ? &kScanOfOtherNode : nullptr;
+}
+
+Status RunScanPosition(Call call) {
+  ASSIGN_OR_RETURN(const int64_t cursor, ParseNumber(call.request[1]));
+  const std::optional<ScanPosition> position = call.client.service.scans.Use(cursor);
+  call.reply.Array(position ? 2 : 0);
+  if (position) {
+    call.reply.Integer(position->ts);
+    call.reply.Bulk(position->after_key);
+  }
+  return kOk;
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
@@ -142,7 +209,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"strlen", 2, UserRole::kRead, Reader{PlanSizes, TellSize}, kQueues, kOneKey},
     {"type", 2, UserRole::kRead, Reader{PlanSizes, TellType}, kQueues, kOneKey},
     {"getrange", 4, UserRole::kRead, Reader{PlanGetRange, TellPart}, kQueues, kOneKey},
-    {"scan", -2, UserRole::kRead, Reader{PlanScan, TellScan}},
+    {"scan", -2, UserRole::kRead, Reader{PlanScan, TellScan, DivertScan}},
+    {"scanposition", 2, UserRole::kAdmin, RunScanPosition},
 });
 
 }  // namespace
