@@ -34,7 +34,7 @@ S3Channel::S3Channel(S3Settings settings, Endpoint& endpoint, ExpirySighting& ex
       options_(options),
       window_(options.bounds.least_concurrency.value_or(options.bounds.concurrency),
               options.bounds.concurrency, tuning),
-      loop_(endpoint, 2 * options.bounds.concurrency, settings_.ca_file, options.quick_resends) {}
+      loop_(endpoint, 2 * options.bounds.concurrency, settings_.ca_file, options.urgent) {}
 
 Task<S3Answer> S3Channel::Call(const S3Request& request, std::function<bool()> abandoned) {
   const Future<bool> turn = waiting_.emplace_back(Now(), std::move(abandoned)).turn.future();

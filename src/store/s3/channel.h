@@ -23,7 +23,7 @@ class S3Channel {
     // Whether a slow request is sent a second time.
     bool hedged = false;
     // As for HttpLoop.
-    bool quick_resends = false;
+    bool urgent = false;
     // Whether a long queue serves its newest request first. If it kept to their order, each would
     // wait until its reader was about to give up, and no answer would come in time.
     bool newest_first = false;

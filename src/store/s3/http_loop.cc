@@ -10,6 +10,7 @@
 #include "base/counter.h"
 #include "base/future.h"
 #include "base/quick_resends.h"
+#include "base/short_slices.h"
 
 namespace varve {
 namespace {
@@ -36,12 +37,8 @@ class HttpLoop::Transfer {
     std::shared_ptr<CURLSH> pool;
   };
 
-  Transfer(CURLM* multi, Way way, HttpRequest to_send, const std::string& ca_file,
-           bool quick_resends)
-      : multi_(multi),
-        way_(std::move(way)),
-        request_(std::move(to_send)),
-        quick_resends_(quick_resends) {
+  Transfer(CURLM* multi, Way way, HttpRequest to_send, const std::string& ca_file, bool urgent)
+      : multi_(multi), way_(std::move(way)), request_(std::move(to_send)), urgent_(urgent) {
     const HttpRequest& request = request_;
     if (!way_.addresses.empty()) addresses_ = curl_slist_append(nullptr, way_.addresses.c_str());
     Set(CURLOPT_RESOLVE, addresses_);
@@ -160,7 +157,7 @@ class HttpLoop::Transfer {
   static int OnNewSocket(Transfer* transfer, curl_socket_t socket, curlsocktype /*purpose*/) {
     connections.Add();
     transfer->opened_connection_ = true;
-    if (transfer->quick_resends_) ResendQuickly(socket);
+    if (transfer->urgent_) ResendQuickly(socket);
     return CURL_SOCKOPT_OK;
   }
 
@@ -225,7 +222,7 @@ class HttpLoop::Transfer {
   CURLM* multi_;
   const Way way_;
   const HttpRequest request_;
-  const bool quick_resends_;
+  const bool urgent_;
   CURL* easy_ = curl_easy_init();
   curl_slist* headers_ = nullptr;
   curl_slist* addresses_ = nullptr;
@@ -261,11 +258,10 @@ std::shared_ptr<CURLSH> NewPool() {
 
 }  // namespace
 
-HttpLoop::HttpLoop(Endpoint& endpoint, size_t pooled_connections, std::string ca_file,
-                   bool quick_resends)
+HttpLoop::HttpLoop(Endpoint& endpoint, size_t pooled_connections, std::string ca_file, bool urgent)
     : endpoint_(endpoint),
       ca_file_(std::move(ca_file)),
-      quick_resends_(quick_resends),
+      urgent_(urgent),
       pooled_connections_(pooled_connections),
       multi_(NewMulti(pooled_connections)),
       pool_(NewPool()),
@@ -292,7 +288,7 @@ Task<Result<HttpResponse>> HttpLoop::Send(HttpRequest request) {
   const bool paced = request.pace != nullptr;
   auto transfer = std::make_unique<Transfer>(
       multi_, Transfer::Way{endpoint_, std::move(route.addresses), pool_}, std::move(request),
-      ca_file_, quick_resends_);
+      ca_file_, urgent_);
   const absl::Cleanup leave = [&] {
     --awaited_;
     KeepIfWorthFinishing(std::move(transfer));
@@ -338,6 +334,8 @@ Timestamp HttpLoop::WallTime() const {
 
 void HttpLoop::Run(const std::stop_token& stop) {
   const Enter enter(*this);
+  pthread_setname_np(pthread_self(), urgent_ ? "store-log" : "store");
+  if (urgent_) AskForShortSlices();
   poller_.Serve(multi_);
   while (!stop.stop_requested()) {
     RunCallbacks();

@@ -56,8 +56,8 @@ struct HttpResponse {
 // A thread that runs coroutines and their HTTP requests, over its own pool of connections.
 class HttpLoop final : public Executor {
  public:
-  // With `quick_resends`, TCP sends a lost packet again sooner, at the risk of sending it twice.
-  HttpLoop(Endpoint& endpoint, size_t pooled_connections, std::string ca_file, bool quick_resends);
+  // If it is `urgent`, it goes ahead of other threads, and TCP sends a lost packet again sooner.
+  HttpLoop(Endpoint& endpoint, size_t pooled_connections, std::string ca_file, bool urgent);
   ~HttpLoop() override;
 
   // Call on this executor. Fails with kUnavailable if no whole response comes. If it is cancelled,
@@ -88,7 +88,7 @@ class HttpLoop final : public Executor {
 
   Endpoint& endpoint_;
   const std::string ca_file_;
-  const bool quick_resends_;
+  const bool urgent_;
   const size_t pooled_connections_;
   CurlPoller poller_;
   CURLM* multi_;
