@@ -66,8 +66,8 @@ class NodeProcess {
   const std::string environment_stamp_;
   SpareTime spare_time_{{}};
   EventLoop protocol_;
-  EventLoop proofs_;
-  EventLoop sharing_;  // Runs the links of the shared cache.
+  EventLoop proofs_{Pacer::kPeers};
+  EventLoop sharing_{Pacer::kPeers};  // Runs the links of the shared cache.
   EventLoop background_;
   EventLoop flush_;
   EventLoop compaction_;

@@ -80,11 +80,12 @@ void Pollable::DeferToTurnEnd() {
   loop_->deferred_.push_back(*this);
 }
 
-EventLoop::EventLoop()
+EventLoop::EventLoop(Pacer::Traffic traffic)
     : poller_(Opened(epoll_create1(EPOLL_CLOEXEC))),
       waker_(Opened(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
       alarm_(Opened(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK))),
-      random_(SeededFromSystem()) {
+      random_(SeededFromSystem()),
+      pacer_(traffic) {
   Control(EPOLL_CTL_ADD, waker_, EPOLLIN, &waker_);
   // Edge-triggered, so that it never needs to be read.
   Control(EPOLL_CTL_ADD, alarm_, EPOLLIN | EPOLLET, nullptr);
@@ -187,7 +188,7 @@ void EventLoop::FinishTurn() {
   EndTurn();
 }
 
-// Only this loop's own sockets wait for the pacer. False if there is other work to do first.
+// Timers and a rider do not wait for the pacer. False if there is other work to do first.
 bool EventLoop::PauseUntilPoll() {
   const Instant now = Now();
   Instant end = pacer_.next_poll();
@@ -195,6 +196,7 @@ bool EventLoop::PauseUntilPoll() {
   if (!deferred_.empty()) return false;
   if (!timers_.empty()) end = std::min(end, timers_.front().when);
   if ((ride_given_ != nullptr && !ride_given_->PrepareToSleep()) || !NoteAsleep()) return false;
+  if (pacer_.holds_posts()) NoteAwake();  // So that none ends the pause.
   std::array<pollfd, 2> watched{{{waker_.number(), POLLIN}, {-1, POLLIN}}};
   auto& [posts, rider] = watched;
   if (ride_given_ != nullptr) rider.fd = ride_given_->descriptor();

@@ -71,7 +71,8 @@ class Pollable : public boost::intrusive::list_base_hook<
 // (Run). One that has its own thread may at times take its turns on another loop's: see Ride.
 class EventLoop final : public Executor {
  public:
-  EventLoop();
+  EventLoop() : EventLoop(Pacer::kClients) {}
+  explicit EventLoop(Pacer::Traffic traffic);
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop() override;

@@ -7,11 +7,8 @@ namespace varve {
 namespace {
 
 constexpr Duration kWindow = 50ms;
-constexpr Duration kPausePerConnection = 3us;
 constexpr Duration kShortestPause = 150us;
 constexpr Duration kLongestPause = 400us;
-// A pause that gathers fewer events than this is not worth their wait.
-constexpr int64_t kSmallestBatch = 5;
 
 }  // namespace
 
@@ -24,8 +21,9 @@ void Pacer::OnPoll(Instant now) {
   polled_at_ = now;
   const Duration elapsed = Elapsed(window_began_, now);
   if (elapsed < kWindow) return;
-  const Duration pause = std::min(busy_connections_ * kPausePerConnection, kLongestPause);
-  const bool worthwhile = pause >= kShortestPause && events_ * pause / elapsed >= kSmallestBatch;
+  const Duration pause = std::min(busy_connections_ * traffic_.pause_per_connection, kLongestPause);
+  const bool worthwhile =
+      pause >= kShortestPause && events_ * pause / elapsed >= traffic_.smallest_batch;
   pause_ = worthwhile ? pause : 0us;
   ++window_;
   window_began_ = now;

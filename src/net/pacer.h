@@ -13,6 +13,18 @@ namespace varve {
 // that each wait for a reply. A loop with few clients, or little to do, does not pause at all.
 class Pacer {
  public:
+  // Who is at the other end of a loop's connections.
+  struct Traffic {
+    Duration pause_per_connection;  // Less than it takes to serve one of its messages.
+    int64_t smallest_batch;         // A pause that gathers fewer events is not worth their wait.
+    bool posts_wait;                // Whether other threads' posts are gathered too.
+  };
+  static constexpr Traffic kClients{3us, 5, false};
+  // Their messages are encrypted, and nearly every post sends one.
+  static constexpr Traffic kPeers{10us, 2, true};
+
+  explicit Pacer(Traffic traffic = kClients) : traffic_(traffic) {}
+
   // What the pacer remembers of one connection.
   struct Mark {
     uint64_t window = 0;
@@ -21,11 +33,13 @@ class Pacer {
   void OnReady(Mark& connection);
   void OnPoll(Instant now);
 
+  bool holds_posts() const { return traffic_.posts_wait; }
   bool pacing() const { return pause_ > 0us; }
   // Polling before this would find too little.
   Instant next_poll() const { return polled_at_ + pause_; }
 
  private:
+  Traffic traffic_;
   Instant polled_at_ = kLongAgo;
   Duration pause_{};
 

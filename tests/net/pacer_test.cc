@@ -21,8 +21,9 @@ class PacerTest : public testing::Test {
     return Elapsed(now_, pacer_.next_poll());
   }
 
- private:
   Pacer pacer_;
+
+ private:
   Instant now_{1h};
 };
 
@@ -31,6 +32,13 @@ TEST_F(PacerTest, ManyBusyConnectionsAreTakenInBatches) { EXPECT_GT(PauseAfter(2
 TEST_F(PacerTest, FewConnectionsNeverWait) { EXPECT_EQ(PauseAfter(32, 5us), 0us); }
 
 TEST_F(PacerTest, ManyQuietConnectionsNeverWait) { EXPECT_EQ(PauseAfter(2000, 500us), 0us); }
+
+TEST_F(PacerTest, OnlyTheBusyLinksOfALargeClusterAreTakenInBatches) {
+  pacer_ = Pacer(Pacer::kPeers);
+  EXPECT_GT(PauseAfter(17, 50us), 0us);
+  EXPECT_EQ(PauseAfter(17, 500us), 0us);
+  EXPECT_EQ(PauseAfter(8, 10us), 0us);
+}
 
 TEST_F(PacerTest, ThePauseIsBounded) { EXPECT_LT(PauseAfter(20'000, 2us), 1ms); }
 
