@@ -41,13 +41,15 @@ struct Harvest {
 };
 
 std::unique_ptr<RowCursor> NewTimerCursor(const View& view, std::string_view from, bool hurried) {
+  const std::vector<Run>& runs = view.checkpoint->manifest().tree.timer_runs;
   std::vector<std::unique_ptr<RowCursor>> cursors;
+  cursors.reserve(view.generations.size() + runs.size());
   for (const auto& generation : view.generations) {
     cursors.push_back(generation->NewCursor(Space::kTimers, {from}));
   }
   const TableReadOptions options{.lane = Lane::kClient,
                                  .read_ahead_bytes = hurried ? kHurriedReadBytes : 0};
-  for (const Run& run : view.checkpoint->manifest().tree.timer_runs) {
+  for (const Run& run : runs) {
     cursors.push_back(NewRunCursor(view.checkpoint->storage(), run.tables, {from}, options));
   }
   return NewMergingCursor(std::move(cursors));
@@ -79,7 +81,7 @@ Task<Result<std::vector<std::string>>> DueKeys(const View& view, std::string_vie
   }
   // A blind write leaves its key's timer behind, so a key may have several.
   std::ranges::sort(keys);
-  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
   co_return keys;
 }
 
@@ -112,12 +114,7 @@ Reaper::Reaper(const ViewCell& views, Executor& reading, Handlers handlers)
 
 void Reaper::OnApplied(std::span<const Verdict> verdicts) {
   for (const Verdict& verdict : verdicts) {
-    if (verdict.id.origin == kOwnOrigin) {
-      if (const auto awaited = awaited_.extract(verdict.id.sequence)) {
-        if (!verdict.refusal) expired_keys.Add(verdict.receipt.number);
-        awaited.mapped().Set(verdict.refusal ? Result<Receipt>(*verdict.refusal) : verdict.receipt);
-      }
-    }
+    if (verdict.id.origin == kOwnOrigin) Answer(verdict);
     for (const Mutation& mutation : verdict.mutations) {
       if (mutation.space != Space::kTimers || mutation.kind == RowKind::kDelete) continue;
       if (mutation.key < first_new_) first_new_ = mutation.key;
@@ -126,6 +123,13 @@ void Reaper::OnApplied(std::span<const Verdict> verdicts) {
       wake_.Notify();
     }
   }
+}
+
+void Reaper::Answer(const Verdict& verdict) {
+  const auto awaited = awaited_.extract(verdict.id.sequence);
+  if (!awaited) return;
+  if (!verdict.refusal) expired_keys.Add(verdict.receipt.number);
+  awaited.mapped().Set(verdict.refusal ? Result<Receipt>(*verdict.refusal) : verdict.receipt);
 }
 
 // A timer that is not applied yet is due after its own commit, and so after the View.
@@ -168,6 +172,7 @@ Task<Result<bool>> Reaper::ReapSome(bool hurried) {
   CO_ASSIGN_OR_RETURN(Harvest round, co_await planning);
   PAUSE_POINT("reaper.planned");
   std::vector<Future<Result<Receipt>>> verdicts;
+  verdicts.reserve(round.proposals.size());
   for (Proposal& proposal : round.proposals) verdicts.push_back(Propose(std::move(proposal)));
   for (const Future<Result<Receipt>>& verdict : verdicts) {
     CO_ASSIGN_OR_RETURN(const Receipt receipt, co_await verdict);

@@ -33,6 +33,7 @@ class Reaper {
   Timestamp horizon() const;
 
  private:
+  void Answer(const Verdict& verdict);
   Task<> Loop();
   // Deals with some timers, and says whether more are due already.
   Task<Result<bool>> ReapSome(bool hurried);

@@ -20,6 +20,8 @@ TICKER = TICKERS[1]
 RECEIPT = "receipt/"
 # Keys that start with this sort last, and are left out of the model of the data.
 SCRATCH = "~"
+# Those that expire sort last of all, and have a model of their own.
+LEASE = SCRATCH + "~lease/"
 
 
 def row(number: int) -> str:

@@ -26,6 +26,8 @@ ASIDE = "aside"
 BACKLOG = 40
 # In the name of a connection that leaves its replies unread for a while.
 UNREAD = f"unread-{ASIDE}"
+# In the name of a connection whose keys expire.
+LESSEE = f"lessee-{ASIDE}"
 # Roots whose numbers are this far apart, starting with the first, are never deleted.
 MILESTONE_EVERY = 256
 # The process that stages the faults, and the node that it starts while the store is down.

@@ -51,7 +51,7 @@ def restore_backup(world: World, cluster: Cluster, tools: ToolUser) -> None:
     node.start()
     spare = replace(world, hosts={SPARE: cluster.network.addresses[SPARE]})
     client = Client(spare, f"restored-{ASIDE}", home=SPARE)
-    digest = client.insist("DIGEST", "LATEST")[1:]
+    digest = client.insist("DIGEST", "LATEST", "BEFORE", keys.LEASE)[1:]
     before = error_word(client.ask("GETAT", ts - 1, examples.KEY))
     written = client.insist("PUT", examples.KEY, "new")
     world.journal.event("restore", ts=ts, digest=digest, before=before, written=written)

@@ -10,11 +10,12 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from audit.record import ASIDE, DIRECTOR, UNREAD, Journal, load_settings
+from audit.record import ASIDE, DIRECTOR, LESSEE, UNREAD, Journal, load_settings
 from audit.recorder import examples, finale, stalls
 from audit.recorder.client import PATIENT, Client, World
 from audit.recorder.cluster import Cluster
 from audit.recorder.flood import Flood
+from audit.recorder.leases import Lessee
 from audit.recorder.operator import Operator
 from audit.recorder.pipelines import Dawdler, Pipeliner
 from audit.recorder.readers import Crowd, Reader, Scanner
@@ -69,6 +70,7 @@ def specialists(flood: Flood, world: World) -> list[Client]:
     return [
         *(Pipeliner(world, f"pipeliner{number}", flood) for number in range(2)),
         Dawdler(world, UNREAD, flood),
+        *(Lessee(world, f"{LESSEE}{number}", flood) for number in range(3)),
         Sprinter(world, "sprinter", flood),
         QueueKeeper(world, "queue-keeper", flood, landmarks),
         Ticker(world, "ticker", flood, landmarks),

@@ -37,7 +37,8 @@ class ToolUser(Client):
         pin, ts = self.pin_latest()
         run = self._cluster.tool("backup", "--at", ts, "--to", self.backups, *self._cluster.reach())
         if run.returncode == 0:
-            self.world.journal.event("backup", ts=ts, digest=self.insist("DIGEST", ts)[1:])
+            digest = self.insist("DIGEST", ts, "BEFORE", keys.LEASE)[1:]
+            self.world.journal.event("backup", ts=ts, digest=digest)
             self.backed_up = ts
         self.insist("UNPIN", pin)
 

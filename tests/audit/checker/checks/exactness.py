@@ -5,6 +5,7 @@ from collections import defaultdict
 from itertools import pairwise, zip_longest
 from typing import Any
 
+from audit import keys
 from audit.checker.evidence import Evidence
 from audit.checker.promise import Verdict, promise
 from audit.checker.reads import Read, bounds_of, covered, cursor_of
@@ -83,7 +84,7 @@ def scans_across_nodes(e: Evidence, v: Verdict) -> None:
 def digests(e: Evidence, v: Verdict) -> None:
     first: dict[object, Read] = {}
     for read, ts in e.served("DIGEST"):
-        if not (bounds := tuple(bounds_of(read.request.args).items())):
+        if (bounds := tuple(bounds_of(read.request.args).items())) == (("BEFORE", keys.LEASE),):
             continue  # It covers scratch keys. The check of backups uses it.
         rows = tuple(tuple(row) for row in e.ledger.scan(bounds, ts))
         count, digest = read.request.reply[1:]
