@@ -5,8 +5,7 @@
 
 #include <optional>
 #include <variant>
-
-#include <absl/container/inlined_vector.h>
+#include <vector>
 
 #include "base/task.h"
 #include "layers/view.h"
@@ -49,7 +48,8 @@ struct KeyState {
 struct Evidence {
   // The View's applied timestamp. Zero if the lookup failed, which leaves it to the leader.
   Timestamp as_of;
-  absl::InlinedVector<KeyState, 1> keys;  // One for each op that HasCondition, in order.
+  // One for each op that HasCondition, in order. None is inline, as a proposal is moved many times.
+  std::vector<KeyState> keys;
   std::optional<TokenUse> token;
 };
 
