@@ -51,7 +51,36 @@ uploads it again. If a newer large value wins the race, the leader shares that o
 
 ## Figures
 
-FIGURES
+**Unused.** One node under Callgrind took 10,000 `PUT`s, 10,000 `UPDATE`s with tokens, a checkpoint, 40,000 `GET`s and 100 pages of 1,000 rows. In millions of instructions, three runs each:
+
+| | Whole process | Judging | Taking writes in |
+| --- | --- | --- | --- |
+| Before | 1,643, 1,646, 1,606 | 26.3 to 26.5 | 100 to 101 |
+| With expiry, as first written | 1,698, 1,707, 1,679 | 28.5 to 28.6 | 125 to 126 |
+| With evidence in a `std::vector` | 1,657, 1,661, 1,667 | 29.2 to 29.4 | 113 |
+
+The guess was that the cost would lie in `PresentAt`. A point read takes 20 instructions more, and a scanned row 6. Nearly all the rest is in writes: a proposal is moved some forty
+times, and each move destroyed inline evidence that was no longer plain bytes. What is left is about 1% of this mix, a third of whose requests are writes. The main job was not run.
+
+**Used.** One node with two serving threads and a directory store, on a machine with a load of 110 on 32 cores, so trust the CPU times over the waits. Values have 200 bytes. Three runs each.
+
+| Pipelined | Thousands a second | CPU, µs each |
+| --- | --- | --- |
+| `SET` | 86, 84, 96 | 9.2, 9.9, 9.0 |
+| `SET ... EX`, mostly of new keys | 56, 68, 63 | 16.9, 15.1, 14.0 |
+| The same again | 66, 72, 61 | 16.1, 13.4, 21.7 |
+| `EXPIRE` | 68, 70, 59 | 13.7, 15.3, 15.6 |
+
+| Keys due at once | Among keys that expire later | Seconds until all were deleted | CPU, µs each |
+| --- | --- | --- | --- |
+| 10,000 | 1,000 | 0.06, 0.05, 0.05 | 3.1, 3.2, 3.6 |
+| 10,000 | 1,000,000 | 0.04, 0.09, 0.07 | 3.2, 3.2, 3.7 |
+| 500,000 | 1,000 | 1.8, 2.2, 2.4 | 3.1, 3.4, 5.4 |
+
+One `EXPIRE` took 8 ms for a value of 100 bytes, 18 ms for 64 KiB and 59 ms for 16 MiB, against 10, 20 and 46 ms for its `SET`. Those are medians of seven.
+On an idle node, 40 keys ended at most 9 ms later than their lifetimes after the write's reply. Deleting from tables that only a distant store has was not timed.
+
+connect-redis 9.0.0, and Keyv 5.6.0 with its Redis store 5.1.6, were run once against a node: setting, touching, listing, expiring and clearing all worked.
 
 ## What went wrong
 
