@@ -33,6 +33,44 @@ TEST(Dispute, LeavesACommitBeyondAStepThatIsNotDatedInDoubt) {
   EXPECT_TRUE(!ts.ok() || *ts > kStart + 11s);
 }
 
+// A commit at 1 s of which the store's confirmation came at 4 s.
+bool ShowsTheLateCommit(const Calendar& calendar, Duration date, Timestamp horizon = {}) {
+  const Timeline timeline{.spans = {{kStart, kStart + 1h, {-20ms, 20ms}, {-20ms, 20ms}}}};
+  const Result<Timestamp> ts = calendar.AtDate(kStart + date, timeline, horizon, kStart + 1h);
+  return ts.ok() && *ts >= std::max(kStart + 1s, horizon);
+}
+
+TEST(Dispute, KeepsALateCommitHiddenThoughTheWallClockLeapsWhileItWaits) {
+  const auto read = [](Duration time, Duration error) {
+    return WallReading{kStart + time + error, Instant(time)};
+  };
+  WallReadings readings(kStart, read(0s, 1min));
+  Calendar calendar{.lines = {Calendar::Line::Quiet(kStart)}};
+  readings.Close(kStart + 1s, kStart + 1001ms, read(1001ms, 1min));
+  readings.HearStore(kStart + 4s, 1s, read(4s, 9min));
+  readings.Confirm(read(4s, 9min));
+  readings.Close(kStart + 5s, kStart + 5s, read(5s, 9min));
+  readings.Settle(kStart + 5s, calendar);
+  EXPECT_FALSE(ShowsTheLateCommit(calendar, 3s));
+  EXPECT_TRUE(ShowsTheLateCommit(calendar, 6s));
+}
+
+TEST(Dispute, KeepsALateCommitHiddenOnceItsLineIsJoinedToOthers) {
+  for (const bool by_horizon : {true, false}) {
+    Calendar calendar{.lines = {Calendar::Line::Quiet(kStart)}};
+    calendar.Add({kStart + 1s, kStart + 1001ms, 0s, 3s, /*disputed=*/true});
+    for (size_t later = 0; later < (by_horizon ? 1 : Calendar::kMostLines); ++later) {
+      const Timestamp ts = kStart + (by_horizon ? 5s : 2s) + static_cast<int>(later) * 1s;
+      calendar.Add({ts, ts + 1ms, 0s, 0s, /*disputed=*/true});
+    }
+    calendar.Append(Calendar::Line::Quiet(kStart + 30min));
+    const Timestamp horizon = by_horizon ? kStart + 2s : Timestamp{};
+    calendar.Forget(horizon);
+    EXPECT_FALSE(ShowsTheLateCommit(calendar, 2500ms, horizon)) << by_horizon;
+    EXPECT_TRUE(ShowsTheLateCommit(calendar, 10500ms, horizon)) << by_horizon;
+  }
+}
+
 TEST(Dispute, ThatEndsAllowsForDriftSinceItBegan) {
   Timeline timeline{.spans = {{kStart, kStart + 1s}}};
   timeline.Add({kStart + 200s, kStart + 201s, {-1s, 10s}, {-2s, -1900ms}});

@@ -99,12 +99,23 @@ Duration Blur(std::span<const Line> lines) {
   return blur;
 }
 
+// For a line that takes the place of these disputed ones. No date may show it before all of them.
+void KeepLastHold(std::span<const Line> lines, Line& joined) {
+  const Line last = std::ranges::max(lines, {}, [](const Line& line) {
+    return line.held > 0s ? line.anchor + line.held : Timestamp{};
+  });
+  if (last.held == 0s) return;
+  joined.anchor = last.anchor;
+  joined.held = last.held;
+}
+
 // Gives up the fewest dates that it can. To drop a line would leave them to the timeline, which is
 // not exact.
 void MakeRoom(std::vector<Line>& lines) {
   const auto both_disputed = [](const Line& a, const Line& b) { return a.disputed && b.disputed; };
   if (const auto twin = std::ranges::adjacent_find(lines, both_disputed); twin != lines.end()) {
     twin[1].blur = Blur({twin, 2});
+    KeepLastHold({twin, 2}, twin[1]);
     twin[1].from = twin->from;
     lines.erase(twin);
     return;
@@ -180,13 +191,14 @@ Line Calendar::Line::Through(const BatchDates& batch) {
   const Duration margin = std::max(kLongestUnderWay - open, kLongestUnderWay / 10) / 2;
   if (batch.disputed) {
     line.disputed = true;
+    const Duration awaited = std::max(under_way, batch.awaited);
     if (batch.blur > 0s) {
       line.held = batch.blur;
-    } else if (under_way > kLongestUnderWay && !line.IsQuiet()) {
-      line.held = under_way - kLongestUnderWay / 2;
-    } else if (under_way > 0s && open > kLongestUnderWay / 2) {
+    } else if (awaited > kLongestUnderWay && !line.IsQuiet()) {
+      line.held = awaited - kLongestUnderWay / 2;
+    } else if (awaited > 0s && open > kLongestUnderWay / 2) {
       // It stayed open behind a late batch, which has left no line if it had no commits.
-      line.held = std::max<Duration>(under_way - kLongestUnderWay / 2, 1us);
+      line.held = std::max<Duration>(awaited - kLongestUnderWay / 2, 1us);
     }
   } else if (under_way < -kSlack) {
     line.lead = batch.sent_by - kSlack;
@@ -329,6 +341,7 @@ void Calendar::Forget(Timestamp horizon) {
   if (std::any_of(first, end, [](const Line& line) { return line.blur > 0s; })) {
     first->blur = Blur({first, end});
   }
+  KeepLastHold({first, end}, *first);
   first->until = end[-1].until;
   lines.erase(first + 1, end);
 }

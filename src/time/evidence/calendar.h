@@ -36,6 +36,9 @@ struct BatchDates {
   // The clocks disagreed, so the bounds give only the time between them.
   bool disputed = false;
   Duration blur{};  // As in a line.
+  // How long its confirmation took on the monotonic clock. A leap of the wall clock moves one bound
+  // and not the other, so that they no longer show it.
+  Duration awaited{};
 };
 
 // Straight lines that pass between the bounds of every batch up to the log's `dated_ts`. While the

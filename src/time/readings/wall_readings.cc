@@ -177,6 +177,7 @@ Timestamp WallReadings::Confirm(WallReading now) {
     const Duration delay =
         std::clamp(Corrected(now).date - closed, passed - Tolerance(passed), passed);
     batch.acknowledged_after = closed + delay - batch.last;
+    batch.awaited = delay;
     // But if it was a freeze, reads have lacked the batch for that long too.
     follows_commit |= batch.first < batch.last;
     if (follows_commit && leapt_at_ > closed_at) {

@@ -1,0 +1,21 @@
+# While clocks disagreed, a date showed a stalled write seconds too soon
+
+State: fixed
+
+Cost: none
+
+**Found by** the simulator, in 3 of about 8,000 fresh seeds with `--deputies`: 32520318, 32523649 and 32527913 at 3d1d9db4. An earlier 10,000 had shown none.
+
+**How it showed.** The clocks were in dispute, and a write's record was held up for 2 to 4 s. Deputies let `LATEST` go on without it. A date in that time later showed the write.
+
+**Causes.** A disputed line's `held` is all that keeps a late batch out of such a date. It was lost in three ways.
+
+| Way | Fix |
+| --- | --- |
+| It was the distance between the batch's two bounds. A leap of the wall clock moves only the lower one, so the distance came out negative (two seeds). | The wait is kept by itself, from the monotonic clock. |
+| `Forget` joined the disputed lines below the horizon, and kept the first one's hold. A hold can reach past the horizon (one seed). | The joined line keeps the hold that ends last. |
+| `MakeRoom` joined two in the same way. No seed showed that, but a test did. | The same |
+
+The leap itself is not added to the hold, though it may be a freeze. Ages read the hold too, and a step of the clock would make them that much too old. So a freeze during a dispute is still a [known limit](../../docs/known-issues.md#clocks-are-wrong-together-or-a-write-was-under-way).
+
+**Tests.** `Dispute.KeepsALateCommitHidden...` in `tests/time`. Both fail without the fix.
