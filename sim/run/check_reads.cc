@@ -2,6 +2,7 @@
 
 #include "base/envelope.h"
 #include "sim/run/checks.h"
+#include "sim/run/filters.h"
 
 namespace varve::sim {
 namespace {
@@ -168,7 +169,7 @@ class ReadChecker {
   }
 
   void CheckAnswer(const RangeCall& call) {
-    const auto& [range, reverse, limit, keys_only, format] = call.query;
+    const auto& [range, reverse, limit, keys_only, format, filter] = call.query;
     const Page& page = call.answer;
     std::vector<PageRow> rows = oracle_.Scan(page.ts, range);
     if (reverse) std::ranges::reverse(rows);
@@ -182,6 +183,8 @@ class ReadChecker {
           !start || past(*page.next, start->key) || (start->inclusive && *page.next == start->key),
           "a scan advances");
     }
+    std::deque<std::string> projections;
+    if (filter) ApplyFilter(*filter, rows, projections);
     const auto same = [&](const PageRow& row, const PageRow& truth) {
       return row.key == truth.key && row.version == truth.version &&
              row.value == (keys_only ? "" : truth.value);

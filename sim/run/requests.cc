@@ -4,6 +4,8 @@
 #include <ranges>
 #include <set>
 
+#include "sim/run/filters.h"
+
 namespace varve::sim {
 namespace {
 
@@ -71,7 +73,8 @@ KeyRange Requests::AnyRange() {
 }
 
 RangeQuery Requests::AnyQuery() {
-  return {AnyRange(), random_.Chance(0.5), random_.Spread(1, 200), random_.Chance(0.2)};
+  return MaybeFiltered(
+      {AnyRange(), random_.Chance(0.5), random_.Spread(1, 200), random_.Chance(0.2)});
 }
 
 GetCall Requests::AnyGet(When when) {
@@ -85,7 +88,7 @@ GetCall Requests::AnyGet(When when) {
 Bytes Requests::Value() {
   if (random_.Chance(0.3)) return Bytes(std::to_string(random_.Below(1'000'000)));
   const size_t size = random_.Spread(1, stage_.plan.most_value_bytes) - 1;
-  return Noise(size, random_.OneOf({1, 16}));
+  return MaybeAsJson(Noise(size, random_.OneOf({1, 16})));
 }
 
 Bytes Requests::Noise(size_t size, size_t stride) {

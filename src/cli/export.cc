@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "cli/client_options.h"
+#include "cli/filter_options.h"
 #include "cli/subcommands.h"
 #include "net/event_loop.h"
 
@@ -15,6 +16,7 @@ namespace {
 struct Options {
   ClientOptions cluster;
   transfer::ExportOptions rows;
+  FilterOptions filter;
   std::string path = "-";
   bool quiet = false;
 };
@@ -33,11 +35,20 @@ void AddRowOptions(CLI::App& command, Options& options) {
   add_bound("--after", scan.after, "Only keys above this")->excludes(from);
   CLI::Option* to = add_bound("--to", scan.to, "The highest key");
   add_bound("--before", scan.before, "Only keys below this")->excludes(to);
+  command
+      .add_option("--where", options.filter.conditions,
+                  "Only JSON objects that meet this, as 'weight >= 10'. It may be repeated.")
+      ->type_name("CONDITION")
+      ->allow_extra_args(false);
+  command.add_option("--fields", options.filter.field_lists, "Only these fields of JSON objects")
+      ->type_name("A,B")
+      ->allow_extra_args(false);
   command.add_flag("--quiet,-q", options.quiet, "Show no progress");
 }
 
 // Progress would garble rows on the screen, so a scan shows it only when they go to a file.
 Task<Status> WriteRows(Options options, bool exporting) {
+  CO_ASSIGN_OR_RETURN(options.rows.scan.filter, options.filter.Words());
   CO_ASSIGN_OR_RETURN(client::Credentials credentials, options.cluster.LoadCredentials());
   client::Client client(options.cluster.nodes, std::move(credentials));
   CO_ASSIGN_OR_RETURN(transfer::Output output, transfer::Output::Open(options.path));
@@ -71,7 +82,8 @@ Action DefineScan(CLI::App& command) {
       ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""))
       ->type_name("N");
   command.add_flag("--reverse", options->rows.scan.reverse, "Start at the highest key");
-  command.add_flag("--keys-only", options->rows.scan.keys_only, "Fetch no values");
+  command.add_flag("--keys-only", options->rows.scan.keys_only, "Fetch no values")
+      ->excludes("--fields");
   command.add_flag("--json", options->rows.json, "Print JSON Lines, as export does");
   return [options] { return RunTask(WriteRows(*options, /*exporting=*/false)); };
 }

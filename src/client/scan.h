@@ -19,6 +19,7 @@ struct ScanOptions {
   std::string prefix;
   bool reverse = false;
   bool keys_only = false;
+  std::vector<std::string> filter;  // RANGE's words for it.
   // The most in one page. By default, enough for rows of a few hundred bytes to fill one.
   size_t page_rows = 16'000;
   // Only for a cluster in format 4, since release 0.4.0 would refuse it.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -83,6 +84,8 @@ struct RowFormat {
   char* (*after_version)(char* out, Timestamp expires_ts) = nullptr;
 };
 
+class Filter;
+
 struct RangeQuery {
   KeyRange range;
   bool reverse = false;
@@ -90,6 +93,8 @@ struct RangeQuery {
   bool keys_only = false;
   // If set, the page's pieces can be sent as they are.
   const RowFormat* format = nullptr;
+  // If set, only the rows that it keeps are given, and count toward the limit.
+  std::shared_ptr<const Filter> filter;
 };
 
 // Its bytes live as long as its page.

@@ -27,8 +27,8 @@ void RowCollector::Add(const RowView& row, const BlobPointer& large) {
   End(row);
 }
 
-Task<Status> RowCollector::Finish(const Storage& storage, ValueStream& values,
-                                  std::span<const BlobPointer> upcoming, Instant ask_until) {
+Task<Result<bool>> RowCollector::Finish(const Storage& storage, ValueStream& values,
+                                        std::span<const BlobPointer> upcoming, Instant ask_until) {
   EndPiece();
   CO_ASSIGN_OR_RETURN(std::vector<Bytes> large,
                       co_await values.Read(storage, pointers_, upcoming, ask_until));
@@ -36,7 +36,7 @@ Task<Status> RowCollector::Finish(const Storage& storage, ValueStream& values,
     page_.rows[places_[i].row].value = large[i].view();
     page_.pieces[places_[i].piece] = std::move(large[i]);
   }
-  if (large.size() == places_.size()) co_return kOk;
+  if (large.size() == places_.size()) co_return true;
 
   const Place& lacked = places_[large.size()];
   page_.rows.resize(lacked.row);
@@ -44,7 +44,7 @@ Task<Status> RowCollector::Finish(const Storage& storage, ValueStream& values,
   page_.pieces.resize(lacked.piece);
   Bytes& last = page_.pieces.back();
   last = last.Slice(0, last.size() - lacked.head_bytes);
-  co_return kOk;
+  co_return false;
 }
 
 size_t RowCollector::Begin(const RowView& row, size_t value_size, size_t copied_value_size) {

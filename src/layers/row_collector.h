@@ -23,14 +23,18 @@ class RowCollector {
   void Add(const RowView& row);
   void Add(const RowView& row, const BlobPointer& large);
 
+  // Puts what has been added among the page's pieces. Finish does so too.
+  void EndPiece();
+
   // Of keys and values, large ones included.
   uint64_t bytes() const { return bytes_; }
   bool has_large_values() const { return !pointers_.empty(); }
 
   // Fetches the large values side by side, and begins on those that are `upcoming`. If the store is
-  // too slow for all to be asked for by `ask_until`, the page ends before the first that it lacks.
-  Task<Status> Finish(const Storage& storage, ValueStream& values,
-                      std::span<const BlobPointer> upcoming, Instant ask_until);
+  // too slow for all to be asked for by `ask_until`, the page ends before the first that it lacks,
+  // and it gives false.
+  Task<Result<bool>> Finish(const Storage& storage, ValueStream& values,
+                            std::span<const BlobPointer> upcoming, Instant ask_until);
 
  private:
   struct Place {
@@ -43,7 +47,6 @@ class RowCollector {
   size_t Begin(const RowView& row, size_t value_size, size_t copied_value_size);
   void End(const RowView& row);
   std::string_view Copy(std::string_view bytes);
-  void EndPiece();
 
   Page& page_;
   const RowFormat* format_;

@@ -5,6 +5,7 @@
 #include "base/hooks.h"
 #include "base/turn_meter.h"
 #include "layers/course.h"
+#include "layers/filter/filtered_rows.h"
 #include "layers/gap_walk.h"
 #include "layers/row_collector.h"
 #include "layers/snapshot.h"
@@ -20,6 +21,8 @@ constexpr uint64_t kMaxHistoryBytes = 4 * kMaxValueBytes;
 // With a slow store or a busy thread, a page that went on until full could time out on every try.
 constexpr Duration kLongestPage = 1s;
 constexpr size_t kMostExpectedRows = 16'384;
+
+bool SkipsValues(const RangeQuery& query) { return query.keys_only && !query.filter; }
 
 uint64_t Sum(const Run& run, uint64_t TableInfo::* field) {
   uint64_t sum = 0;
@@ -78,8 +81,8 @@ std::vector<BlobPointer> UpcomingValues(RowCursor& cursor, const Course& course,
 // Gives `take` each row that the cursor shows to be present, until the range ends, or until the
 // page is full and its `next` is set. It asks `may_fetch` before each read.
 Task<Status> Walk(RowCursor& cursor, const Course& course, const RangeQuery& query,
-                  const StorageTuning& tuning, GapWalk& gaps, const RowCollector& rows, Page& page,
-                  auto take, auto may_fetch) {
+                  const StorageTuning& tuning, GapWalk& gaps, Page& page, auto is_full, auto take,
+                  auto may_fetch) {
   std::string last_key;
   const Instant began = Now();
   bool slow = false;
@@ -96,8 +99,7 @@ Task<Status> Walk(RowCursor& cursor, const Course& course, const RangeQuery& que
     }
     const RowView& row = cursor.row();
 
-    const bool full = page.rows.size() >= query.limit || rows.bytes() >= tuning.page_bytes ||
-                      steps >= tuning.page_steps || slow;
+    const bool full = is_full() || steps >= tuning.page_steps || slow;
     // A page ends only between keys, and after at least one, so `next` always advances.
     if (full && steps > 0 && row.key != last_key) {
       if (page.rows.empty()) REACHED("scan.empty_page");
@@ -106,7 +108,7 @@ Task<Status> Walk(RowCursor& cursor, const Course& course, const RangeQuery& que
       co_return kOk;
     }
     last_key = row.key;
-    if (turn.Spend(query.keys_only ? 0 : row.payload.size())) {
+    if (turn.Spend(SkipsValues(query) ? 0 : row.payload.size())) {
       co_await Yield();
       slow = Now() - began > kLongestPage;
     }
@@ -123,6 +125,13 @@ Task<Status> Walk(RowCursor& cursor, const Course& course, const RangeQuery& que
     }
     cursor.NextKey();
   }
+}
+
+// A history shows an expiry at its own time, and never the delete that later clears the row away.
+// `row` comes next in one that is read at `ts`.
+void AddExpiry(const RowView& row, Timestamp ts, std::vector<HistoryEntry>& history) {
+  const Timestamp until = history.empty() ? ts : history.back().version - 1us;
+  if (IsExpiredAt(row.expires_ts(), until)) history.emplace_back(row.expires_ts());
 }
 
 // For a planted bug: whether the page resumes from a key that has since been deleted.
@@ -161,6 +170,21 @@ Status Snapshot::Collect(const RowView& row, const RangeQuery& query, RowCollect
   return kOk;
 }
 
+Status Snapshot::Collect(const RowView& row, FilteredRows& rows) const {
+  if (IsPointer(row.kind)) {
+    ASSIGN_OR_RETURN(const BlobPointer large, DecodeBlobPointer(row.body()));
+    RETURN_IF_ERROR(MayFetch(large));
+    RETURN_IF_ERROR(ChargeFor(row.key.size() + large.value_size, FilteredRows::kCopiesOfLargeValue,
+                              ReadBudget::kRowBytes));
+    rows.Add(row, large);
+  } else if (const std::optional<std::string_view> shown = rows.Examine(row)) {
+    const size_t bytes = row.key.size() + shown->size();
+    RETURN_IF_ERROR(ChargeFor(bytes, ReadBudget::kCopies, ReadBudget::kRowBytes));
+    rows.Add(row, *shown);
+  }
+  return kOk;
+}
+
 Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   const Storage& storage = view_->checkpoint->storage();
   const Instant began = Now();
@@ -170,7 +194,7 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   CO_RETURN_IF_ERROR(
       ChargeForPage(CursorBytes(*view_) + expected_rows * sizeof(PageRow), query.limit, ahead));
   const std::unique_ptr<RowCursor> cursor = NewViewCursor(*view_, course.start(), query.limit,
-                                                          {.keys_only = query.keys_only,
+                                                          {.keys_only = SkipsValues(query),
                                                            .at = ts_,
                                                            .stop_key = course.stop_key(),
                                                            .reservation = reservation_,
@@ -181,31 +205,40 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   Page page{.ts = ts_};
   page.rows.reserve(expected_rows);
   RowCollector rows(page, query);
+  const auto filtered = query.filter ? std::make_unique<FilteredRows>(page, query, rows) : nullptr;
   GapWalk gaps(*view_, ts_, query.reverse);
+  const auto is_full = [&] {
+    if (filtered) return filtered->IsFull(storage.tuning);
+    return page.rows.size() >= query.limit || rows.bytes() >= storage.tuning.page_bytes;
+  };
   const auto take = [&](const RowView& row) -> Status {
     if (std::exchange(drop_a_row, false)) return kOk;
     gaps.EndBefore(row.key);
-    return Collect(row, query, rows);
+    return filtered ? Collect(row, *filtered) : Collect(row, query, rows);
   };
-  const Status room = co_await Walk(*cursor, course, query, storage.tuning, gaps, rows, page, take,
-                                    [this] { return MayFetch(); });
+  const Status room = co_await Walk(*cursor, course, query, storage.tuning, gaps, page, is_full,
+                                    take, [this] { return MayFetch(); });
   if (!room.ok()) {
     // To start again would throw away the rows, and all that was read ahead.
     const bool worth_keeping =
         !page.rows.empty() && (ahead->resumed() || rows.bytes() >= storage.tuning.page_bytes / 4);
     if (!room.Is(ErrorCode::kOverloaded) || !worth_keeping) co_return room.error();
     page.next = page.rows.back().key;
+    if (filtered) filtered->DropWaitingRows();
   }
   if (reservation_ != nullptr) {
     ahead->NotePage(page.rows.size(), std::min(reservation_->used(), reservation_->held()));
   }
-  const bool reads_ahead = rows.has_large_values() && refusal_ == nullptr;
+  const bool reads_ahead =
+      (filtered ? filtered->has_large_values() : rows.has_large_values()) && refusal_ == nullptr;
   const std::vector<BlobPointer> upcoming =
       UpcomingValues(*cursor, course, ts_, reads_ahead ? ahead->values().lead_bytes() : 0);
-  const size_t walked = page.rows.size();
-  CO_RETURN_IF_ERROR(
-      co_await rows.Finish(storage, ahead->values(), upcoming, began + kLongestPage));
-  if (page.rows.size() < walked) ahead->DropBytes();  // They lie beyond the next page's start.
+  const Instant ask_until = began + kLongestPage;
+  CO_ASSIGN_OR_RETURN(
+      const bool whole,
+      co_await (filtered ? filtered->Finish(storage, ahead->values(), upcoming, ask_until)
+                         : rows.Finish(storage, ahead->values(), upcoming, ask_until)));
+  if (!whole) ahead->DropBytes();  // They lie beyond the next page's start.
   if (page.next) ReadAhead::HandOn(storage, *page.next, std::move(ahead));
   co_return page;
 }
@@ -230,12 +263,8 @@ Task<Result<std::vector<HistoryEntry>>> Snapshot::History(std::string_view key,
     const RowView& row = cursor->row();
     const bool is_last = row.ts <= view_->horizon();
     if (is_last && !PresentAt(row, view_->horizon())) break;
-    // An expiry is shown at its own time, whether or not the leader has since cleared the row away.
-    if (row.cleared_expiry() != Timestamp{}) continue;
-    if (IsExpiredAt(row.expires_ts(), history.empty() ? ts_ : history.back().version - 1us)) {
-      history.emplace_back(row.expires_ts());
-      if (history.size() == limit) break;
-    }
+    AddExpiry(row, ts_, history);
+    if (row.cleared_expiry() != Timestamp{} || history.size() == limit) continue;
 
     HistoryEntry& entry = history.emplace_back(row.ts);
     if (IsPointer(row.kind)) {

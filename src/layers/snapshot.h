@@ -15,6 +15,7 @@
 
 namespace varve {
 
+class FilteredRows;
 class ReadAhead;
 class RowCollector;
 
@@ -87,6 +88,7 @@ class Snapshot {
   Status ChargeForPage(size_t bytes, size_t rows, std::unique_ptr<ReadAhead>& ahead) const;
   // Charges for a row of a page, and then adds it.
   Status Collect(const RowView& row, const RangeQuery& query, RowCollector& rows) const;
+  Status Collect(const RowView& row, FilteredRows& rows) const;
 
   ViewPtr view_;
   Timestamp ts_;

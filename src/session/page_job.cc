@@ -24,7 +24,7 @@ struct PageJob::Shared {
 // A later page starts just past the last key of the one before.
 bool PageJob::Suits(const RangeQuery& query) {
   const std::optional<Bound>& from = query.reverse ? query.range.upper : query.range.lower;
-  return query.limit >= kLeastRows && from && !from->inclusive;
+  return query.filter || (query.limit >= kLeastRows && from && !from->inclusive);
 }
 
 PageJob::PageJob(const Snapshot& snapshot, const RangeQuery& query, ReadBudget& budget)

@@ -12,7 +12,8 @@ namespace varve {
 // do not wait for it. It owns all that the other thread uses, and dropping it cancels the work.
 class PageJob {
  public:
-  // Whether the page is long enough, and likely enough to be full, to be worth two wake-ups.
+  // Whether the page is long enough, and likely enough to be full, to be worth two wake-ups. One
+  // with a filter may examine many rows whatever its limit.
   static bool Suits(const RangeQuery& query);
 
   PageJob(const Snapshot& snapshot, const RangeQuery& query, ReadBudget& budget);

@@ -375,7 +375,13 @@ void ReadPipeline::Continue(Read& read) {
 Task<> ReadPipeline::Fetch(Read& read) {
   Read::Refusal refusal = read.shed_ ? Shed : nullptr;
   if (patience_.For(ReadPatience::kFetch, Now()) == 0s) refusal = NotTried;
-  EndTry(read, co_await read.Fetch(refusal, gateway_.scans()));
+  // A read that runs ahead stays on the serving thread, which is no place for a filter.
+  const auto* range = std::get_if<RangeQuery>(&read.query);
+  if (read.own_room_ && range != nullptr && range->filter) {
+    EndTry(read, Error{ErrorCode::kOverloaded, "a filtered page waits for its turn"});
+  } else {
+    EndTry(read, co_await read.Fetch(refusal, gateway_.scans()));
+  }
   const bool frees_write = std::exchange(write_waits_, false);
   progressed_ |= frees_write;
   if ((&read == &first() || frees_write) && !gateway_.visiting()) gateway_.Visit(*this);

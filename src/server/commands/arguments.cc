@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/quantities.h"
+#include "server/commands/filter_arguments.h"
 
 namespace varve::resp {
 namespace {
@@ -27,6 +28,8 @@ Status TakeBound(Arguments& arguments, bool inclusive, std::optional<Bound>& bou
 }
 
 Status TakeRangeOption(Arguments& arguments, bool paged, RangeQuery& query) {
+  ASSIGN_OR_RETURN(const bool filters, paged ? TakeFilter(arguments, query) : false);
+  if (filters) return kOk;
   if (paged && arguments.Take("limit")) {
     ASSIGN_OR_RETURN(query.limit, arguments.Limit());
   } else if (paged && arguments.Take("rev")) {
@@ -170,6 +173,7 @@ Result<RangeQuery> ParseRange(const Request& request, bool paged, bool* with_exp
       RETURN_IF_ERROR(TakeRangeOption(arguments, paged, query));
     }
   }
+  RETURN_IF_ERROR(CheckFilter(query));
   return query;
 }
 

@@ -30,11 +30,12 @@ from .errors import (
     WrongPasswordError,
 )
 from .snapshot import Snapshot
-from .values import Change, Data, Digest, KeyRange, Node, Page, Pin, Row, When
+from .values import Change, Condition, Data, Digest, KeyRange, Node, Page, Pin, Row, When
 
 __all__ = [
     "Change",
     "Client",
+    "Condition",
     "ConflictError",
     "CorruptError",
     "Data",

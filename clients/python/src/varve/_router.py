@@ -188,11 +188,14 @@ class Router:
                 return True
         return False
 
-    def twin(self) -> "Router":
+    def twin(self, advertised_first: str = "") -> "Router":
         """Another way to the same cluster, which stays open when this one is closed."""
+        if advertised_first:
+            self._add(advertised_first)
         links = self._links.copy()
+        first = links.get(advertised_first, self._current)
         advertised = [address for address, link in links.items() if link.advertised]
-        return Router([self._current.address, *links], self._access, self._identity, advertised)
+        return Router([first.address, *links], self._access, self._identity, advertised)
 
     def close(self) -> None:
         self._closed = True

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import random
 import secrets
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
@@ -14,7 +15,7 @@ from ._high_water import HighWater
 from ._router import LONGEST_READ_SECONDS, Router
 from ._signals import own
 from ._writer import write
-from .values import Data, Pin, Row, When, Word, when_word
+from .values import Data, Pin, Row, When, Word, parse_nodes, when_word
 
 # The extra time for DIGEST and CHECKPOINT, which a node need not answer within 4 s.
 SLOW_SECONDS = 3600
@@ -35,6 +36,12 @@ class Session:
     def twin(self) -> "Session":
         """Another with the same cluster, which stays open when this one is closed."""
         return Session(self._router.twin(), self._patience)
+
+    def one_for_each_node(self) -> list["Session"]:
+        """Twins that each begin at another of the live nodes, in no particular order."""
+        addresses = [node.address for node in parse_nodes(self.call("NODES"))]
+        random.shuffle(addresses)
+        return [Session(self._router.twin(address), self._patience) for address in addresses]
 
     def close(self) -> None:
         self._router.close()

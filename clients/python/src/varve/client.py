@@ -9,7 +9,7 @@ from typing import Any
 
 from ._changes import TimedChange, is_change, subcommand
 from ._connection import Access
-from ._paging import PageQuery, parse_rows
+from ._paging import PageQuery, filter_words, parse_rows
 from ._router import LONGEST_READ_SECONDS, Router
 from ._session import Session
 from ._writer import transfer_seconds
@@ -17,6 +17,7 @@ from .ops import Op, expire, persist
 from .snapshot import Snapshot
 from .values import (
     Change,
+    Condition,
     Data,
     Digest,
     Expiry,
@@ -119,9 +120,11 @@ class Client:
         limit: int = 1000,
         reverse: bool = False,
         keys_only: bool = False,
+        where: Iterable[Condition] = (),
+        fields: Sequence[str] | None = None,
     ) -> Page:
-        """One page, with nothing pinned. Under `keys_only` every value is empty."""
-        query = PageQuery(keys, at, limit, reverse, keys_only)
+        """One page, with nothing pinned. The options are as for `Snapshot.scan`."""
+        query = PageQuery(keys, at, limit, reverse, keys_only, filter_words(where, fields))
         ts, last, rows = self._session.read(*query.words())
         return Page(ts, list(parse_rows(rows)), query.rest(last))
 

@@ -1,6 +1,7 @@
 """What requests take and replies give. Timestamps and versions are microseconds since 1970."""
 
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 from typing import Literal, NamedTuple
 
 # A key or a value. Text is sent as UTF-8, and replies always hold bytes.
@@ -8,6 +9,9 @@ Data = bytes | str
 Word = bytes | str | int
 # "LATEST", "RECENT", a timestamp, an instant, or how long ago: timedelta(seconds=30) or "-30s".
 When = int | str | datetime | timedelta
+
+# A field of a JSON object, one of = != < <= > >=, and what to compare the field with.
+Condition = tuple[str, str, str | int | float | Decimal | bool | None]
 
 # When a key ends: so long after its write commits, or at that instant. "KEEP" leaves it as it was.
 Expiry = timedelta | datetime | Literal["KEEP"]

@@ -1,0 +1,52 @@
+# Filters
+
+## The problem
+
+A question such as "which shipments are held?" moved every row to the client, which parsed each. The targets were a million rows
+examined a second on one connection, ten million in under 2 s when split over the nodes, and no delay to other requests.
+
+## The parser
+
+One equality on 50,000 objects of 268 bytes, in the thread's own CPU time. The three runs of each were within 3%.
+
+| Parser | ns a row | Numbers | A 64 MiB value |
+| --- | --- | --- | --- |
+| simdjson 3.0.1, DOM | 249 | Rounds decimals, and refuses a whole object for 2^64 or 1e400 | One call, on a padded copy, with an index of several times its size |
+| **Boost.JSON 1.81, `basic_parser`** | **393** | Gives their text | In slices, in constant memory |
+| RapidJSON 1.1, SAX | 1,114 | Gives their text, but refuses 1e400 | One call |
+| nlohmann | 4,259 | Rounds | One call, and a tree |
+
+The first guess was simdjson. Its On-Demand interface gives a number's text, but checks only what it visits, so whether a broken
+value matched would depend on the filter. It was not timed. Boost's parser was already a dependency, and is the only one that can
+stop in the middle of a value. The 144 ns that it loses are a quarter of a row's cost in a node.
+
+A search for the operand's bytes before parsing would speed up equality on strings. It was not built, since the target is met without
+it and an index serves that case better.
+
+## Meaning
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Numbers | Compared by their digits | Doubles make neighbouring 64-bit ids equal. The normal form can also be an index's term. |
+| A repeated name | The last counts | Python and JavaScript read it so. It rules out stopping at the first field that fails. |
+| `LIMIT` | Rows returned, with a separate bound on rows examined | If it counted rows examined, the default would need 1,000 round trips for a million rows. |
+| A dotted field in `FIELDS` | Keeps its nesting | The same path then works on the result. |
+
+## Not holding up others
+
+Pages of long scans already had threads of their own, but a first page, a small `LIMIT` and a pipelined read stayed on the serving thread. A filter
+may examine 25,000 rows in any of those, so every filtered page goes to those threads, and one that would run ahead in a pipeline waits for its turn.
+
+A large value is fetched only at the end of a page. From the first one on, rows wait in `FilteredRows`, which keeps their order and
+leaves the collector of plain scans as it was. A scan with no filter pays two tests of a null pointer for each row.
+
+## Splitting a range
+
+Split points from the server's tables would miss rows that are still in ingest, and need a new command. The Python client instead halves a part by
+its keys' bytes, between the first and last keys that two one-row probes find, whenever it has a request to spare. Uneven halves correct themselves, since the one that
+ends first frees a request. The requests are sent ahead on several connections, so there is no thread for a fork or a signal to break.
+
+## Tests
+
+The simulator makes some values JSON and some scans filtered, and compares each page with its model's rows, filtered by nlohmann. The fuzzer compares
+whole values with sliced ones and with nlohmann. The two parsers were found to differ only on exponents of ten digits, which the manual now sets aside.
