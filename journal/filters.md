@@ -46,7 +46,22 @@ Split points from the server's tables would miss rows that are still in ingest, 
 its keys' bytes, between the first and last keys that two one-row probes find, whenever it has a request to spare. Uneven halves correct themselves, since the one that
 ends first frees a request. The requests are sent ahead on several connections, so there is no thread for a fork or a signal to break.
 
+## Results
+
+docs/filters.md has the times, from four cores of a machine whose load was 70 to 130. One connection examined 1.5 to 1.8 million rows a second with `RANGE`.
+Split twelve ways, ten million took 1.8, 2.8 and 2.8 s, and in a second trial 2.3 and 3.6 s. Splitting added no CPU: the nodes used 5.6 s in all, or 6.8 s when the
+machine was busiest, and the client under 0.2 s. So those times are set by the four cores.
+
+Two connections kept 32 filtered pages each in a pipeline, while eight others read one key at a time from the same node. Three runs of each:
+
+| Beside | The reads' p50, ms | p99 | The slowest |
+| --- | --- | --- | --- |
+| Nothing | 0.24 to 0.31 | 2.2 to 3.4 | 10 |
+| Filters on small rows | 0.23 to 0.26 | 2.4 to 5.7 | 14 |
+| Filters on a value of 60 MiB | 0.24 to 0.31 | 4.3 to 4.7 | 14 |
+
 ## Tests
 
-The simulator makes some values JSON and some scans filtered, and compares each page with its model's rows, filtered by nlohmann. The fuzzer compares
+The simulator makes some values JSON and some scans filtered, and compares each page with its model's rows, filtered by nlohmann. With small rows made to pass the
+large ones that wait, 2 of 299 seeds failed. The fuzzer compares
 whole values with sliced ones and with nlohmann. The two parsers were found to differ only on exponents of ten digits, which the manual now sets aside.

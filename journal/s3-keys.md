@@ -40,3 +40,15 @@ endpoint tests, at commit d5523f5a7. Nothing was sent to AWS. Varve differs on p
   errors as JSON, and without reading those an expired key looked like a missing permission. A `HEAD` has no body, but a look already
   follows an unexplained refusal with a get.
 - **The keeper does not use the channels' HTTP loop.** That is tied to the store's addresses and proxy, and a program must be waited for anyway.
+
+## Ceph's gateway
+
+Debian 12's Ceph 16.2.15 starts on loopback, with one monitor and one OSD of 3 GB in memory. `init` passed its trial there. Nine files of the end-to-end tests were run against it in
+MinIO's place: commands, transactions, pins, deputies, cold starts, backups, operating, and the Python client's failures.
+
+| Run | Result |
+| --- | --- |
+| All 150 tests | 149 passed, and the run was stopped at 280 s with one unfinished. Which one was not recorded. |
+| The same again, on the same OSD | 145 passed. Five tests of backups failed once the OSD was full, when the gateway stopped answering even gets. |
+
+So a full Ceph shows as an outage, and not as `FULL`. An OSD in memory says nothing of syncs, and Ceph is not in CI.
