@@ -11,7 +11,7 @@ constexpr Instant kBegin{1h};
 
 class ProofsTest : public testing::Test {
  protected:
-  bool Apply(int64_t slot) { return proofs_.Credit({slot}, freshness_); }
+  bool Apply(int64_t slot) { return proofs_.Credit({slot}, {}, freshness_); }
 
   Proofs proofs_{3};
   Freshness freshness_;
