@@ -57,6 +57,10 @@ std::vector<NodeOptions> DrawNodes(Random random, size_t count) {
     node.watches_store = true;
     node.zone = random.OneOf({"", "a", "b", "c"});
   }
+  // Caches are shared only within a zone.
+  if (random.Chance(0.6)) {
+    for (NodeOptions& node : nodes) node.zone = nodes.front().zone;
+  }
   return nodes;
 }
 

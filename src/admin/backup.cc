@@ -284,6 +284,7 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
 
 Task<Result<BackupReport>> Backup(client::Client& client, Store& store, BackupOptions options) {
   CO_RETURN_IF_ERROR(co_await client.Discover());
+  client.FollowGuide();
   CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
   CO_ASSIGN_OR_RETURN(const Lineage lineage, ParseLineage(info));
   CO_ASSIGN_OR_RETURN(const ClusterId id, co_await ClaimBackupStore(store));

@@ -48,6 +48,8 @@ struct Scenario {
   // The option that ends each write, in lower case, or "none". The Python client's is the default.
   std::string deadlines = "maxts";
   bool avoid_leader = false;  // Whichever node leads at the start.
+  // Reads go to their keys' owners, if there are any. The leader keeps its share of them.
+  bool route = true;
 
   // Uneven loads, with the same mean rates.
   double burst = 1;                 // The rate in the first tenth of each second, over the mean.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/codec.h"
 #include "base/counter.h"
 #include "cache/copies/unit_tier.h"
 #include "cache/disk/disk_cache.h"
@@ -65,7 +66,11 @@ class TieredCache : public Cache {
   }
 
   void Announce(ObjectId table, uint64_t size) override {
-    peers_.TellAll({Want::kNewTable, {ObjectKind::kTable, table, size}});
+    Question news{Want::kNewTable, {ObjectKind::kTable, table, size}};
+    if (const std::optional<TableKeys> keys = peers_.ring().KeysOf(table)) {
+      news.name = Encode(*keys).view();
+    }
+    peers_.TellAll(std::move(news));
   }
 
   Task<> Prefetch(std::vector<Piece> tables) override {
@@ -90,16 +95,39 @@ class TieredCache : public Cache {
     return records_.Find(std::move(name));
   }
 
+  void SetStrangers(std::set<std::string> addresses) override {
+    peers_.ring().SetStrangers(std::move(addresses));
+  }
+
+  void SetRanges(std::vector<OwnedRange> ranges, std::vector<TableKeys> tables) override {
+    peers_.ring().SetRanges(std::move(ranges), std::move(tables));
+  }
+
+  void NoteKeys(TableKeys table) override { peers_.ring().Note(std::move(table)); }
+
+  void NoteKey(const Piece& value, std::string_view key) override {
+    if (disk_) peers_.ring().Note(value, key);
+  }
+
+  bool LeavesToOthers(const Piece& table) const override {
+    return disk_ && disk_->LeavesToOthers(table);
+  }
+
+  OwnerList ListOwners() const override { return peers_.ring().ListOwners(); }
+
   bool stocked() const override { return !disk_ || !server_ || disk_->stocked(); }
   bool has_disk() const override { return disk_ != nullptr; }
   size_t memory_bytes() const override { return memory_.bytes(); }
   uint64_t disk_bytes() const override { return disk_ ? disk_->bytes() : 0; }
+  uint64_t disk_budget() const override { return disk_ ? disk_->budget() : 0; }
 
  private:
   Task<Result<Bytes>> Answer(Question question) {
     if (question.want == Want::kMeet) co_return peers_.Welcome(question.name);
     if (question.want == Want::kRecord) co_return co_await records_.Fetch(question.name);
     if (question.want == Want::kNewTable) {
+      if (auto keys = Decode<TableKeys>(Bytes(question.name)); keys.ok())
+        NoteKeys(*std::move(keys));
       disk_->PrefetchNew(question.piece.object, question.piece.object_size);
       co_return Error{ErrorCode::kUnavailable, {}};
     }

@@ -2,12 +2,14 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/task.h"
 #include "cache/pieces/options.h"
+#include "cache/pieces/owned_range.h"
 #include "cache/pieces/piece.h"
 #include "store/object_id.h"
 #include "store/store.h"
@@ -75,12 +77,27 @@ class Cache {
   // SetMembers, and that never means that the record is missing.
   virtual Task<std::optional<Bytes>> FindRecord(std::string name) = 0;
 
+  // The peer addresses of the members that are never homes for this node.
+  virtual void SetStrangers(std::set<std::string> addresses) = 0;
+  // The newest checkpoint's ranges, and its tables of rows. Call it before ExpectTables.
+  virtual void SetRanges(std::vector<OwnedRange> ranges, std::vector<TableKeys> tables) = 0;
+  // For a table of rows that this node has just built, before Keep and Announce.
+  virtual void NoteKeys(TableKeys table) = 0;
+  // For a large value that is about to be read, so that its home is where clients send its key.
+  virtual void NoteKey(const Piece& value, std::string_view key) = 0;
+  // True for a table that this node leaves to the owners of its ranges, having ranges of its own
+  // and no room for all.
+  virtual bool LeavesToOthers(const Piece& table) const = 0;
+  // Who owns each range in this node's zone. Empty if nobody owns any.
+  virtual OwnerList ListOwners() const = 0;
+
   // False from a start until the node has fetched nearly all of the units whose home it is, or as
   // much if it is the home of none. Until then a read may have to wait in line for the store.
   virtual bool stocked() const = 0;
   virtual bool has_disk() const = 0;
   virtual size_t memory_bytes() const = 0;
   virtual uint64_t disk_bytes() const = 0;
+  virtual uint64_t disk_budget() const = 0;
 };
 
 }  // namespace varve

@@ -156,6 +156,7 @@ void AddLoadOptions(CLI::App& group, BenchOptions& options) {
       ->capture_default_str();
   group.add_flag("--avoid-leader", scenario.avoid_leader,
                  "Send all of it to the nodes that do not lead at the start");
+  group.add_flag("!--no-route", scenario.route, "Never send a read to the owner of its key");
   AddNumber(group, "--scans", scenario.scans, 0, 64, "Pinned scans that run at once");
   AddNumber(group, "--scan-rows", scenario.scan_rows, 1, Dataset::kMaxKeys, "Keys in each scan")
       ->default_str("rows/4");

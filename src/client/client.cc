@@ -62,6 +62,18 @@ Task<Result<std::vector<NodeEntry>>> Client::Discover() {
   co_return nodes;
 }
 
+void Client::FollowGuide() {
+  if (nodes_->size() > 1)
+    guide_ = std::make_shared<Guide>(nodes_->address(current_), credentials());
+}
+
+void Client::MoveAsGuided(const Tries& tries) {
+  std::string_view address;
+  if (!tries.first_key.empty()) address = guide_->ForRange(tries.first_key);
+  if (address.empty()) address = guide_->InPlaceOf(nodes_->address(current_));
+  if (!address.empty()) current_ = nodes_->At(std::string(address));
+}
+
 Task<Result<Info>> Client::StayWithCluster() {
   CO_ASSIGN_OR_RETURN(const Bytes reply, co_await Call({"INFO", "varve"}));
   co_return ParseInfo(reply.view());
@@ -120,6 +132,7 @@ void Client::LeaveNode(size_t node, size_t next) {
 }
 
 Task<Result<Bytes>> Client::Retry(Request request, Tries& tries) {
+  if (guide_) MoveAsGuided(tries);
   Backoff backoff(10ms, 500ms);
   for (Duration spent{};;) {
     current_ = nodes_->Usable(current_);
@@ -133,6 +146,7 @@ Task<Result<Bytes>> Client::Retry(Request request, Tries& tries) {
       reply = co_await TryOnce(request, tries);
     }
     if (reply.ok() || !WorthRetrying(reply.error().code)) co_return reply;
+    if (guide_) guide_->NoteFailure(nodes_->address(tried));
     if (spent + counted() > kPatience) co_return reply;
     if (reply.Is(ErrorCode::kOverloaded) && tries.shrink) tries.shrink(request);
     const size_t next = co_await nodes_->After(tried);
@@ -149,8 +163,9 @@ Task<Result<Bytes>> Client::Call(Request request, Duration timeout) {
   co_return co_await Retry(std::move(request), tries);
 }
 
-Task<Result<Bytes>> Client::CallWithPreview(Request request, Promise<Bytes> head, Shrink shrink) {
-  Tries tries{.head = head, .shrink = std::move(shrink)};
+Task<Result<Bytes>> Client::CallWithPreview(Request request, Promise<Bytes> head, Shrink shrink,
+                                            std::string key) {
+  Tries tries{.head = head, .shrink = std::move(shrink), .first_key = std::move(key)};
   Result<Bytes> reply = co_await Retry(std::move(request), tries);
   head.Set(reply.ok() ? *reply : Bytes());
   co_return reply;

@@ -8,6 +8,7 @@
 
 #include "client/clock_reading.h"
 #include "client/connection.h"
+#include "client/guide.h"
 #include "client/info.h"
 #include "client/node_list.h"
 
@@ -29,7 +30,9 @@ class Client {
 
   // A client of the same nodes with connections of its own, for the same thread. It starts `skip`
   // nodes after the one in use.
-  Client Another(size_t skip = 0) const { return {nodes_, (current_ + skip) % nodes_->size()}; }
+  Client Another(size_t skip = 0) const {
+    return {nodes_, guide_, (current_ + skip) % nodes_->size()};
+  }
 
   // The node in use, for requests that are about it or that must not be repeated.
   Connection& connection();
@@ -43,6 +46,10 @@ class Client {
   // address fails at once. Call it first.
   Task<Result<std::vector<NodeEntry>>> Discover();
 
+  // From now on it, and those that Another makes, leave a busy cluster's leader for a follower, and
+  // send each page of a scan to the owner of its keys. That takes effect after a round trip or two.
+  void FollowGuide();
+
   // The INFO of the node in use. After Discover, it is never another cluster's.
   Task<Result<Info>> StayWithCluster();
 
@@ -50,9 +57,10 @@ class Client {
   // could cure, backs off and tries the next node.
   Task<Result<Bytes>> Call(Request request, Duration timeout = kReplyTimeout);
   // The same, and sets `head` as soon as it can: to the start of some attempt's reply, or else to
-  // nothing. After kOverloaded, `shrink` may make the request smaller.
+  // nothing. After kOverloaded, `shrink` may make the request smaller. It reads from `key` on.
   using Shrink = std::function<void(Request&)>;
-  Task<Result<Bytes>> CallWithPreview(Request request, Promise<Bytes> head, Shrink shrink);
+  Task<Result<Bytes>> CallWithPreview(Request request, Promise<Bytes> head, Shrink shrink,
+                                      std::string key = {});
   Task<Result<int64_t>> CallForInteger(Request request);
 
   // Applies COMMIT's `ops` at most once, under a fresh token, retrying as Call does. Any error but
@@ -77,14 +85,16 @@ class Client {
     bool write = false;
     std::optional<Promise<Bytes>> head;
     Shrink shrink;
+    std::string first_key;  // Of a page, if known.
     std::optional<Doubt> doubt;
     // By then no copy that is in doubt or under way can commit.
     Instant live_until = kLongAgo;
   };
 
-  Client(std::shared_ptr<NodeList> nodes, size_t current)
-      : nodes_(std::move(nodes)), current_(current) {}
+  Client(std::shared_ptr<NodeList> nodes, std::shared_ptr<Guide> guide, size_t current)
+      : nodes_(std::move(nodes)), guide_(std::move(guide)), current_(current) {}
 
+  void MoveAsGuided(const Tries& tries);
   Future<Result<Bytes>> TryOnce(const Request& request, const Tries& tries);
   // Sends a write, after setting its last two words to this copy's deadline.
   Task<Result<Bytes>> SendCopy(Request& write, Tries& tries);
@@ -93,6 +103,7 @@ class Client {
   Task<Result<Bytes>> Retry(Request request, Tries& tries);
 
   std::shared_ptr<NodeList> nodes_;
+  std::shared_ptr<Guide> guide_;              // May be null.
   std::map<size_t, Connection> connections_;  // By node.
   size_t current_ = 0;
   ClockReading clock_;

@@ -35,8 +35,7 @@ Result<Info> ParseInfo(std::string_view reply) {
   return info;
 }
 
-Result<std::vector<NodeEntry>> ParseNodes(std::string_view reply) {
-  ReplyReader reader(reply);
+std::vector<NodeEntry> ReadNodes(ReplyReader& reader) {
   std::vector<NodeEntry> nodes(reader.Array());
   for (NodeEntry& node : nodes) {
     reader.ExpectArray(3);
@@ -44,6 +43,12 @@ Result<std::vector<NodeEntry>> ParseNodes(std::string_view reply) {
     node.address = reader.Text();
     node.leader = reader.Text() == "leader";
   }
+  return nodes;
+}
+
+Result<std::vector<NodeEntry>> ParseNodes(std::string_view reply) {
+  ReplyReader reader(reply);
+  std::vector<NodeEntry> nodes = ReadNodes(reader);
   RETURN_IF_ERROR(reader.Finish());
   return nodes;
 }

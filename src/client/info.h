@@ -31,6 +31,7 @@ struct NodeEntry {
 };
 
 Result<Info> ParseInfo(std::string_view reply);
+std::vector<NodeEntry> ReadNodes(ReplyReader& reader);
 Result<std::vector<NodeEntry>> ParseNodes(std::string_view reply);
 Task<Result<Info>> FetchInfo(Connection& connection, Duration timeout = kReplyTimeout);
 

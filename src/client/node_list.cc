@@ -34,6 +34,11 @@ size_t NodeList::Usable(size_t node) const {
   return nodes_[other].health == Health::kSilent ? node : other;
 }
 
+size_t NodeList::At(const std::string& address) {
+  LearnAdvertised(address);
+  return static_cast<size_t>(std::ranges::find(nodes_, address, &Node::address) - nodes_.begin());
+}
+
 void NodeList::Learn(const std::string& address) {
   if (std::ranges::count(nodes_, address, &Node::address) == 0) nodes_.push_back({address});
 }

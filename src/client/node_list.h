@@ -29,6 +29,8 @@ class NodeList {
   Task<size_t> After(size_t failed);
   // `node`, unless it was silent when last asked and another was not.
   size_t Usable(size_t node) const;
+  // The node that advertises this address, which it learns if need be.
+  size_t At(const std::string& address);
 
  private:
   enum class Health : uint8_t { kSilent, kLagging, kFresh };

@@ -38,7 +38,8 @@ Result<Page> ParsePage(Bytes reply, bool with_expiries) {
 Scan::Asked::Asked(Client& client, Request request, Client::Shrink shrink,
                    std::optional<std::string> from)
     : past(std::move(from)),
-      reply(Start(scope, client.CallWithPreview(std::move(request), head, std::move(shrink)))) {}
+      reply(Start(scope, client.CallWithPreview(std::move(request), head, std::move(shrink),
+                                                past.value_or("")))) {}
 
 Request Scan::MakeRequest(const std::optional<std::string>& past, size_t rows) const {
   ScanOptions rest = options_;

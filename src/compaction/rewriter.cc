@@ -14,7 +14,9 @@ constexpr double kBuildingLead = 1.25;
 }  // namespace
 
 Task<Result<std::vector<TableInfo>>> Rewriter::Write(Rewrite rewrite) {
-  RunWriter writer(uploader_, rewrite.space, job_.compressors, rewrite.kept);
+  std::span<const OwnedRange> ranges;
+  if (rewrite.space == Space::kRows) ranges = job_.base->manifest().ranges;
+  RunWriter writer(uploader_, rewrite.space, job_.compressors, rewrite.kept, ranges);
   size_t turn_bytes = 0;
   for (RowCursor& cursor = *rewrite.rows;; cursor.Next()) {
     if (cursor.waiting()) {

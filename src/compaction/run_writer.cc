@@ -25,8 +25,12 @@ Task<std::vector<DraftBlock>> CompressAll(std::vector<DraftBlock> drafts) {
 }  // namespace
 
 RunWriter::RunWriter(Uploader& uploader, Space space, std::vector<Executor*> compressors,
-                     std::span<const TableInfo> kept)
-    : uploader_(uploader), space_(space), compressors_(std::move(compressors)), kept_(kept) {
+                     std::span<const TableInfo> kept, std::span<const OwnedRange> ranges)
+    : uploader_(uploader),
+      space_(space),
+      compressors_(std::move(compressors)),
+      kept_(kept),
+      cuts_(ranges, uploader.storage().tuning) {
   if (compressors_.empty()) compressors_.push_back(&Executor::Current());
 }
 
@@ -34,9 +38,11 @@ void RunWriter::Add(const RowView& row, bool due) {
   if (row.key != key_) {
     Release();
     table_ends_ |= std::exchange(long_key_, false);
+    table_ends_ |= cuts_.CutsBefore(row.key);
     key_ = row.key;
     newer_ts_ = {};
   }
+  cuts_.Count(row);
   for (; !kept_.empty() && kept_.front().first_key <= key_; kept_ = kept_.subspan(1)) {
     const TableInfo& kept = kept_.front();
     if (kept.first_key == key_) MakeKeyLong();
@@ -140,6 +146,9 @@ Task<Status> RunWriter::Upload(Table& table) {
   info.newest_small_blob = table.notes.newest_small_blob;
   info.latest_deadline = table.notes.latest_deadline;
   info.due = table.notes.due;
+  if (space_ == Space::kRows) {
+    uploader_.storage().cache->NoteKeys(TableKeys::Of(info.id, info.first_key, info.last_key));
+  }
   info.samples = table.sampler.Take(info, sample_keys_);
   return uploader_.Begin(ObjectKind::kTable, tables_.emplace_back(std::move(info)).id,
                          std::move(bytes));

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "compaction/range_cuts.h"
 #include "compaction/row_sampler.h"
 #include "compaction/uploader.h"
 #include "layers/space.h"
@@ -18,9 +19,10 @@ namespace varve {
 class RunWriter {
  public:
   // `compressors` take turns at its blocks. With none, the caller's executor does the work. It
-  // leaves gaps in the run for the `kept` tables, which are in order and each hold one key.
+  // leaves gaps in the run for the `kept` tables, which are in order and each hold one key. Tables
+  // end where `ranges` do.
   RunWriter(Uploader& uploader, Space space, std::vector<Executor*> compressors,
-            std::span<const TableInfo> kept);
+            std::span<const TableInfo> kept, std::span<const OwnedRange> ranges);
 
   // Rows come by key, then newest first. A pointer must be well formed. `due` marks the row's
   // table.
@@ -66,6 +68,7 @@ class RunWriter {
   Space space_;
   std::vector<Executor*> compressors_;
   std::span<const TableInfo> kept_;  // Those that no row has passed.
+  RangeCuts cuts_;
   size_t turn_ = 0;
   std::deque<Table> building_;  // All but the last are full.
   // The newest key's rows are held until it ends, or proves long.

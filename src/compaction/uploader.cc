@@ -1,12 +1,15 @@
 #include "compaction/uploader.h"
 
 #include "base/async.h"
+#include "compaction/stack.h"
 #include "store/create.h"
 
 namespace varve {
 namespace {
 
 constexpr size_t kUploadsInFlight = 3;
+// Tables that end with their ranges may be small, and a distant store needs more of those at once.
+constexpr size_t kSmallUploadsInFlight = 12;
 constexpr Duration kPatience = 5s;
 
 }  // namespace
@@ -18,7 +21,9 @@ void Uploader::ScaleTablesFrom(const Extent& extent) {
 }
 
 Task<Status> Uploader::Begin(ObjectKind kind, ObjectId id, Bytes bytes) {
-  CO_RETURN_IF_ERROR(co_await WaitUntilLeft(kUploadsInFlight - 1));
+  const bool small = IsSmallTable(bytes.size(), storage_.tuning);
+  CO_RETURN_IF_ERROR(
+      co_await WaitUntilLeft((small ? kSmallUploadsInFlight : kUploadsInFlight) - 1));
   if (kind == ObjectKind::kTable) {
     table_bytes_ += bytes.size();
     storage_.cache->Keep(id, bytes);

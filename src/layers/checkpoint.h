@@ -28,6 +28,7 @@ class Checkpoint {
   // The part of Warm that needs no store.
   void InheritHashIndexes(const Checkpoint& previous) const;
   // Loads the hash indexes that it lacks, newest first, as far as half the memory cache holds them.
+  // If not all fit, a node that owns ranges loads only theirs.
   // It stops at a failure, or once a later checkpoint has been warmed. Lookups use the trees
   // meanwhile. Call it and Warm on one executor.
   Task<Status> LoadHashIndexes() const;
@@ -36,6 +37,8 @@ class Checkpoint {
   // Whether that has ended, other than for a later checkpoint. A lookup then takes about one get.
   bool indexed() const { return indexed_; }
   std::vector<Piece> WholeTables() const;
+  // Tells the cache that these are the live tables, and which ranges they lie in.
+  void TellCache() const;
 
   const Storage& storage() const { return storage_; }
   const Manifest& manifest() const { return manifest_; }

@@ -3,10 +3,12 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/epoch.h"
 #include "base/optional_fields.h"
 #include "base/types.h"
+#include "cache/pieces/owned_range.h"
 #include "layers/cluster_state.h"
 #include "layers/tree.h"
 
@@ -54,6 +56,8 @@ struct Manifest {
   // If set, the stored manifest has an empty tree.
   std::optional<DeltaChain> chain;
   OptionalFields optional_fields;
+  // Empty while every node's disk can hold all the tables. No answer depends on them.
+  std::vector<OwnedRange> ranges;
 };
 
 inline constexpr std::string_view kManifestPrefix = "manifests/";

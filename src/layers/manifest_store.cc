@@ -69,6 +69,12 @@ Status CheckTables(const Tree& tree, std::string_view name) {
   return kOk;
 }
 
+bool IsSound(const std::vector<OwnedRange>& ranges) {
+  return ranges.empty() || (ranges.front().first_key.empty() &&
+                            std::ranges::adjacent_find(ranges, std::greater_equal(),
+                                                       &OwnedRange::first_key) == ranges.end());
+}
+
 Status CheckWholeTree(const Tree& tree, std::string_view name) {
   if (std::ranges::adjacent_find(tree.blobs, std::greater_equal(), &BlobInfo::id) !=
       tree.blobs.end()) {
@@ -153,6 +159,9 @@ Task<Result<Manifest>> LoadManifest(Storage storage, CheckpointRef ref, const Ma
   }
   if (!IsSound(manifest.cut.time) || !IsSound(manifest.cut.state)) {
     co_return MakeError(ErrorCode::kCorrupt, "{} has an impossible time or setting", name);
+  }
+  if (!IsSound(manifest.ranges)) {
+    co_return MakeError(ErrorCode::kCorrupt, "{} lists its ranges out of order", name);
   }
   if (const std::optional<DeltaChain>& chain = manifest.chain) {
     if (chain->first.value <= 0 || chain->first > ref.id) {

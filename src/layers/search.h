@@ -33,6 +33,7 @@ class Search {
   // Takes this one to its end, and loads the blocks that are not in memory.
   Task<> Finish();
 
+  std::string_view key() const { return lookup_.key(); }
   bool over() const { return outcome_.has_value(); }
   // Of a search that is over. A missing or damaged block is an error.
   Outcome& outcome() { return outcome_.value(); }  // NOLINT(bugprone-unchecked-optional-access)

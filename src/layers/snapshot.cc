@@ -5,6 +5,7 @@
 
 #include "table/blob.h"
 #include "table/blob_format.h"
+#include "table/blob_ranges.h"
 
 namespace varve {
 namespace {
@@ -92,6 +93,7 @@ Task<Result<Entry>> Snapshot::Get(Search search, ValueRange part) const {
     const bool held_once =
         taken.size == pointer.value_size && taken.size <= kChunksInATurn * kBlobChunkBytes;
     CO_RETURN_IF_ERROR(ChargeFor(taken.size, held_once ? 1 : ReadBudget::kCopies));
+    view_->checkpoint->storage().cache->NoteKey(PieceOf(pointer), search.key());
     CO_ASSIGN_OR_RETURN(entry.value, co_await ReadBlobValue(view_->checkpoint->storage(), pointer,
                                                             taken.offset, taken.size));
     if (entry.value.size() < entry.value_size) Trim(entry);

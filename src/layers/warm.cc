@@ -55,6 +55,10 @@ Task<Status> WarmDisk(Cache& cache, std::vector<Piece> tables) {
   co_return kOk;
 }
 
+bool IsLeftToOthers(const Cache& cache, const TableInfo& table) {
+  return cache.LeavesToOthers(TablePiece(table, 0, table.size));
+}
+
 template <typename Work>
 Task<Status> InParallel(Work work) {
   TaskScope scope;
@@ -135,21 +139,42 @@ class Warmer {
 
 std::vector<Piece> Checkpoint::WholeTables() const { return Whole(NewTables(manifest_.tree, {})); }
 
+void Checkpoint::TellCache() const {
+  std::vector<TableKeys> tables;
+  if (!manifest_.ranges.empty()) {
+    for (const Run& run : manifest_.tree.row_runs) {
+      for (const TableInfo& table : run.tables) {
+        tables.push_back(TableKeys::Of(table.id, table.first_key, table.last_key));
+      }
+    }
+  }
+  storage_.cache->SetRanges(manifest_.ranges, std::move(tables));
+}
+
 // A read asks the newest runs first, and most often to no avail, so they gain the most.
 std::vector<const OpenTable*> Checkpoint::TablesToIndex() const {
   std::vector<const OpenTable*> tables;
-  uint64_t keys_left = storage_.cache->memory().budget_bytes() / 2 / HashIndex::kBytesPerKey;
+  uint64_t keys = 0;
   for (const std::vector<OpenRun>& runs : runs_.values) {
     for (const OpenRun& run : runs) {
       for (const OpenTable& table : run.tables()) {
         const TableInfo& info = table.info();
-        if (info.rows > keys_left || !HashIndex::Pays(info.rows, info.size)) continue;
-        keys_left -= info.rows;
+        if (!HashIndex::Pays(info.rows, info.size)) continue;
+        keys += info.rows;
         tables.push_back(&table);
       }
     }
   }
-  return tables;
+  uint64_t keys_left = storage_.cache->memory().budget_bytes() / 2 / HashIndex::kBytesPerKey;
+  if (keys <= keys_left) return tables;
+  std::vector<const OpenTable*> fitting;
+  for (const OpenTable* table : tables) {
+    const TableInfo& info = table->info();
+    if (info.rows > keys_left || IsLeftToOthers(*storage_.cache, info)) continue;
+    keys_left -= info.rows;
+    fitting.push_back(table);
+  }
+  return fitting;
 }
 
 void Checkpoint::InheritHashIndexes(const Checkpoint& previous) const {
@@ -166,11 +191,13 @@ Task<Status> Checkpoint::LoadHashIndexes() const {
 }
 
 Task<> Checkpoint::LoadIndexes() const {
+  TellCache();
   // After a failure, readers load what they need, and the next pickup tries again.
   if ((co_await LoadHashIndexes()).ok()) {
     std::vector<const TableInfo*> tables;
     for (const OpenRun& run : runs(Space::kRows)) {
       for (const OpenTable& table : run.tables()) {
+        if (IsLeftToOthers(*storage_.cache, table.info())) continue;
         if (table.index() == nullptr || table.index()->empty()) tables.push_back(&table.info());
       }
     }
@@ -181,7 +208,9 @@ Task<> Checkpoint::LoadIndexes() const {
 }
 
 Task<bool> Checkpoint::Warm(const Checkpoint& previous, Duration leisure) const {
-  const std::vector<const TableInfo*> tables = NewTables(manifest_.tree, previous.manifest_.tree);
+  TellCache();
+  std::vector<const TableInfo*> tables = NewTables(manifest_.tree, previous.manifest_.tree);
+  std::erase_if(tables, [this](auto* table) { return IsLeftToOthers(*storage_.cache, *table); });
   uint64_t bytes = 0;
   for (const TableInfo* table : tables) bytes += table->size;
   const Duration spread =

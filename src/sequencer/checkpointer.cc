@@ -45,11 +45,12 @@ Task<Assessment> Assess(CheckpointPtr checkpoint, Room room, uint64_t room_bytes
 
 // `cut` may be null. No job with a ticket before `oldest_open` is still running.
 Task<Manifest> NextManifest(CheckpointPtr base, const TreeEdit& edit, const Cut* cut,
-                            Timestamp oldest_open) {
+                            Timestamp oldest_open, RangeGoal goal) {
   Manifest manifest = base->manifest();
   manifest.ref = {manifest.ref.id + 1};
   if (cut != nullptr) manifest.cut = *cut;
   ApplyEdit(edit, manifest.tree);
+  manifest.ranges = PlanRanges(manifest.tree, std::move(manifest.ranges), goal);
   manifest.closed_job_ticket = std::max(manifest.closed_job_ticket, oldest_open - 1us);
   co_return manifest;
 }
@@ -294,8 +295,9 @@ Task<> Checkpointer::Commit(TreeEdit edit, std::shared_ptr<const Cut> cut) {
   publishing_ = true;
   const Timestamp oldest_open =
       open_tickets_.empty() ? views_.Load()->applied_ts() : *open_tickets_.begin();
-  auto building = RunOn(*options_.flush, [base = base_, edit = std::move(edit), cut, oldest_open] {
-    return NextManifest(base, edit, cut.get(), oldest_open);
+  auto building = RunOn(*options_.flush, [base = base_, edit = std::move(edit), cut, oldest_open,
+                                          goal = options_.range_goal()] {
+    return NextManifest(base, edit, cut.get(), oldest_open, goal);
   });
   co_await Publish(co_await building);
   publishing_ = false;

@@ -8,6 +8,7 @@
 
 #include "base/async.h"
 #include "compaction/jobs.h"
+#include "compaction/range_plan.h"
 #include "compaction/setbacks.h"
 #include "flow/budget.h"
 #include "flow/tuning.h"
@@ -29,6 +30,7 @@ class Checkpointer {
     Reserve* reserve = nullptr;
     // A client may be waiting for a checkpoint that reaches this far.
     std::function<Timestamp()> awaited_ts;
+    std::function<RangeGoal()> range_goal;
     // Has the log commit a checkpoint whose manifest is durable.
     std::function<void(CheckpointPtr)> announce;
     // Told of the checkpoint that the epoch began with, and of each later one once it is committed.

@@ -142,6 +142,7 @@ Task<Result<ExportReport>> ExportPinned(client::Client& client, Timestamp ts, Ex
 Task<Result<ExportReport>> PinAndExport(client::Client& client, ExportOptions options,
                                         RowWriter& rows, client::ProgressBar* progress) {
   CO_RETURN_IF_ERROR(co_await client.Discover());
+  client.FollowGuide();
   client::Pin pin(client);
   CO_ASSIGN_OR_RETURN(const Timestamp ts, co_await pin.Take(options.when));
   Result<ExportReport> report =

@@ -140,6 +140,7 @@ Task<Result<ImportReport>> SendAll(client::Client& client, Batcher& batcher,
                                    client::ProgressBar* progress, const StopSignals& signals,
                                    std::optional<Window>& opened) {
   CO_RETURN_IF_ERROR(co_await client.Discover());
+  client.FollowGuide();
   Window& window = opened.emplace(client, progress);
   EventLoop reader;  // Reads block, and must not hold up replies.
   reader.Start("reader");

@@ -12,8 +12,9 @@ constexpr Duration kTimeout = 1s;
 
 bool IsReported(std::string_view field) {
   return field.starts_with("varve_store_") || field.starts_with("used_cpu_") ||
-         field == "varve_checkpoints_adopted" || field == "varve_pruned_bytes" ||
-         field == "varve_horizon_ts" || field == "varve_epoch";
+         field.starts_with("varve_cache_peer_") || field == "varve_cache_store_bytes" ||
+         field == "varve_cache_copied_bytes" || field == "varve_checkpoints_adopted" ||
+         field == "varve_pruned_bytes" || field == "varve_horizon_ts" || field == "varve_epoch";
 }
 
 void Measure(NodeRecord& node, const client::Info& info, Duration since_last, int64_t second) {

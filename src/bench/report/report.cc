@@ -265,6 +265,7 @@ Json ScenarioOf(const Results& results) {
           {"checkpoint_interval", FormatDuration(results.checkpoint_interval)},
           {"lease", FormatDuration(results.lease)},
           {"avoid_leader", scenario.avoid_leader},
+          {"route", scenario.route},
           {"hot_key_share", scenario.hot_key_share},
           {"burst", scenario.burst},
           {"busy_node_weight", scenario.busy_node_weight},
@@ -273,12 +274,28 @@ Json ScenarioOf(const Results& results) {
           {"drivers", scenario.share.count}};
 }
 
+// What the nodes' caches cost, beside the requests that they served.
+void AddSharing(const Results& results, uint64_t writes, Json& summary) {
+  const uint64_t reads = results.total.Waits(kAllKinds).count() - writes;
+  const auto rise = [&results](const char* field) {
+    double sum = 0;
+    for (const NodeRecord& node : results.nodes) sum += node.Rise(field);
+    return sum;
+  };
+  summary["sharing"] = {{"routed_share", Ratio(results.total.routed_reads, reads)},
+                        {"peer_fetches_per_read", Ratio(rise("varve_cache_peer_fetches"), reads)},
+                        {"peer_bytes_per_read", Ratio(rise("varve_cache_peer_bytes"), reads)},
+                        {"table_bytes_per_write",
+                         Ratio(rise("varve_cache_copied_bytes"), writes * results.nodes.size())}};
+}
+
 void AddCounts(const Results& results, Json& summary) {
   const Tally& total = results.total;
   const uint64_t writes = total.Waits({Kind::kWrite, Kind::kDocumentWrite}).count();
   summary["commits_per_s"] = PerSecond(results, total.commits);
   summary["commit_share"] =
       writes == 0 ? 1 : static_cast<double>(total.commits) / static_cast<double>(writes);
+  AddSharing(results, writes, summary);
   summary["conflicts"] = total.conflicts;
   summary["document_bytes_read_per_s"] = PerSecond(results, total.document_bytes_read);
   summary["document_bytes_written_per_s"] = PerSecond(results, total.document_bytes_written);

@@ -136,6 +136,22 @@ std::string StoreRequests(const Json& requests) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+std::string Sharing(const Json& summary) {
+  const Json& sharing = summary["sharing"];
+  const auto number = [&sharing](const char* field) { return Real(sharing[field]); };
+  const double routed = number("routed_share");
+  std::string text =
+      Line("Routing", routed > 0
+                          ? fmt::format("{:.0f}% of reads went to their key's owner", 100 * routed)
+                          : "None: reads went to each node in turn");
+  if (number("peer_bytes_per_read") == 0) return text;
+  return text +
+         Line("Sharing", fmt::format("{:.3f} fetches and {:.0f} bytes from peers a read; each node "
+                                     "copied {:.0f} bytes of tables a write",
+                                     number("peer_fetches_per_read"), number("peer_bytes_per_read"),
+                                     number("table_bytes_per_write")));
+}
+
 std::string Work(const Json& summary) {
   return Line("Commits", fmt::format("{} a second, {:.1f}% of writes; {} conflicts",
                                      Count(summary["commits_per_s"]),
@@ -144,7 +160,7 @@ std::string Work(const Json& summary) {
          Line("Documents", fmt::format("{} read and {} written a second",
                                        Size(summary["document_bytes_read_per_s"]),
                                        Size(summary["document_bytes_written_per_s"]))) +
-         Scans(summary);
+         Scans(summary) + Sharing(summary);
 }
 
 std::string Upkeep(const Json& summary) {

@@ -47,6 +47,7 @@ void Tally::Merge(const Tally& other) {
   send_delay.Merge(other.send_delay);
   commits += other.commits;
   conflicts += other.conflicts;
+  routed_reads += other.routed_reads;
   scan_rows += other.scan_rows;
   document_bytes_read += other.document_bytes_read;
   document_bytes_written += other.document_bytes_written;

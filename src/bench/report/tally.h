@@ -42,6 +42,7 @@ struct Tally {
   Histogram send_delay;  // From when a request was due until the generator sent it.
   uint64_t commits = 0;
   uint64_t conflicts = 0;
+  uint64_t routed_reads = 0;  // Those that were sent to the owner of their key.
   uint64_t scan_rows = 0;
   uint64_t document_bytes_read = 0;
   uint64_t document_bytes_written = 0;

@@ -49,6 +49,7 @@ Task<Status> Dispatcher::PinAndScan(size_t turn, ScanRecord& record) {
   const uint64_t first = Executor::Current().Random() % starts;
   const Timestamp acknowledged = ledger_.observations().acknowledged();
   client::Client client = ClientOf(target_, turn);
+  if (scenario_.route && !scenario_.floor && !target_.spared) client.FollowGuide();
   client::Pin pin(client);
   CO_ASSIGN_OR_RETURN(record.ts, co_await pin.Take("LATEST"));
   CheckLatest(ledger_, first, record.ts, acknowledged);

@@ -45,7 +45,12 @@ Traffic::Traffic(const Scenario& scenario, const Target& target, std::vector<siz
       box_(box),
       nodes_(std::move(nodes)),
       serving_(target.Serving()),
+      addresses_(target.addresses),
       avoided_(target.addresses.size()) {
+  for (const size_t node : nodes_) {
+    if (!scenario.route || scenario.floor) break;
+    guides_.try_emplace(node, target.addresses[node], target.credentials);
+  }
   if (scenario.shared_connections) OpenPool(loads.front().read_connections, target);
   for (const Load& load : loads) {
     Mix& mix = mixes_.emplace_back(*load.ledger, load.mix, Executor::Current().Random());
@@ -138,18 +143,37 @@ void Traffic::SendNext(Lane& lane, Instant due) {
   if (lane.kind == Kind::kWrite) {
     SendWrite(*lane.mix, *connection, sent);
   } else {
-    SendRead(*lane.mix, *connection, sent);
+    SendRead(lane, connection, sent);
   }
 }
 
-void Traffic::SendRead(Mix& mix, client::Connection& connection, Sent sent) {
+std::optional<size_t> Traffic::OwnerOf(std::string_view key, size_t node) {
+  const auto guide = guides_.find(node);
+  // Other clients would leave the leader, but every node is to have its load.
+  if (guide == guides_.end() || guide->second.Spares(addresses_[node])) return std::nullopt;
+  const std::string_view address = guide->second.ForKey(key);
+  if (address.empty()) return std::nullopt;
+  const auto owner = std::ranges::find_if(
+      serving_, [&](size_t other) { return addresses_[other] == address && !avoided_[other]; });
+  return owner == serving_.end() ? std::nullopt : std::optional<size_t>(owner - serving_.begin());
+}
+
+void Traffic::SendRead(Lane& lane, client::Connection* connection, Sent sent) {
+  Mix& mix = *lane.mix;
   const Read read = sent.kind == Kind::kPastRead ? mix.NextPastRead() : mix.NextLatestRead();
   if (mix.ledger().dataset().documents()) sent.kind = Kind::kDocumentRead;
   const fmt::format_int at(read.at.value_or(Timestamp{}).value);
   const std::string key = mix.ledger().dataset().Key(read.key);
   const std::array<std::string_view, 3> words{
       "GETAT", read.at ? std::string_view(at.data(), at.size()) : "LATEST", key};
-  Send(connection, words, [this, &mix, sent, read](const Result<std::string_view>& reply) {
+  if (const std::optional<size_t> owner = OwnerOf(key, sent.node)) {
+    Pool& pool = *lane.pool;
+    sent.node = serving_[*owner];
+    connection =
+        &pool.spares[((++pool.spare_turn * serving_.size()) + *owner) % pool.spares.size()];
+    ++tallies_[schedule_.SecondOf(sent.due)].routed_reads;
+  }
+  Send(*connection, words, [this, &mix, sent, read](const Result<std::string_view>& reply) {
     Tally& tally = Record(sent, reply);
     if (!reply.ok()) return;
     if (sent.kind == Kind::kDocumentRead) tally.document_bytes_read += reply->size();

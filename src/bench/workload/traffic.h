@@ -1,12 +1,14 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <span>
 #include <vector>
 
 #include "bench/report/tally.h"
 #include "bench/scenario.h"
 #include "bench/workload/mix.h"
+#include "client/guide.h"
 
 namespace varve::bench {
 
@@ -40,7 +42,8 @@ class Traffic {
   // Connections that take turns, and that take turns over the nodes.
   struct Pool {
     std::deque<client::Connection> connections;
-    // To all serving nodes in turn, and dialled only to take the requests of one that is avoided.
+    // To all serving nodes in turn, and dialled only for a routed read, or in the place of a node
+    // that is avoided.
     std::deque<client::Connection> spares;
     size_t turn = 0;
     size_t spare_turn = 0;
@@ -68,7 +71,10 @@ class Traffic {
   void SendDue(Lane& lane);
   // Sends the lane's next request to the node whose turn it is, or to another if that is avoided.
   void SendNext(Lane& lane, Instant due);
-  void SendRead(Mix& mix, client::Connection& connection, Sent sent);
+  // Sends it to its key's owner instead, if there is one.
+  void SendRead(Lane& lane, client::Connection* connection, Sent sent);
+  // The place among the serving nodes of the one that should read `key` in the place of `node`.
+  std::optional<size_t> OwnerOf(std::string_view key, size_t node);
   void SendWrite(Mix& mix, client::Connection& connection, Sent sent);
   // After an outage, every timestamp that the driver has seen may be too old for a deadline.
   Task<> ReadClock(client::Connection& connection);
@@ -80,6 +86,8 @@ class Traffic {
   TallyBox& box_;
   const std::vector<size_t> nodes_;
   const std::vector<size_t> serving_;
+  const std::vector<std::string> addresses_;
+  std::map<size_t, client::Guide> guides_;  // For each of `nodes_`, whose zones may differ.
   std::deque<Mix> mixes_;
   Schedule schedule_;
   Tallies tallies_;

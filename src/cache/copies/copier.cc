@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cache/pieces/fetch.h"
+
 namespace varve {
 namespace {
 
@@ -149,6 +151,7 @@ Task<> Copier::Copy(Piece unit) {
     const std::lock_guard lock(mutex_);
     window_.Record(Now(), *placement.peer, Elapsed(asked_at, Now()), behind_pace);
   }
+  CountCopy(unit);
   if (co_await DiskAccepts(unit)) units_.Add(unit, Bytes(std::move(bytes)));
 }
 

@@ -112,6 +112,7 @@ Task<Result<Bytes>> Home::FillAlone(Piece unit) {
     slices.push_back(*std::move(slice));
   }
   const Bytes bytes = Joined(slices, unit.size);
+  CountCopy(unit);
   units_.Add(unit, bytes);
   co_return bytes;
 }

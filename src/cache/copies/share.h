@@ -15,12 +15,28 @@ class Share {
 
   void SetTableBytes(uint64_t bytes) { table_bytes_ = bytes; }
 
-  // Whether a unit belongs here. If the tables do not all fit, the same units are always chosen, so
-  // they do not evict each other. They are those for which this node ranks highest, so when a peer
-  // fails, this node already holds most of the units whose home it becomes.
+  bool HoldsAll() const { return table_bytes_ <= room(); }
+
+  // Whether there is a place for a unit here. The node's own ranges come first. Of what does not
+  // all fit, the same units are always chosen, so they do not evict each other. They are those for
+  // which this node ranks highest, so when a peer fails, this node already holds most of the units
+  // whose home it becomes by rank.
   bool Includes(const Placement& placement) const {
-    return (1 - placement.affinity) * static_cast<double>(table_bytes_) <=
-           static_cast<double>(room());
+    if (HoldsAll()) return true;
+    const auto all = static_cast<double>(table_bytes_);
+    const auto room_bytes = static_cast<double>(room());
+    const double own = all * peers_.ring().own_share();
+    if (placement.owner == Placement::Owner::kSelf) {
+      return (1 - placement.affinity) * own <= room_bytes;
+    }
+    return (1 - placement.affinity) * (all - own) <= room_bytes - own;
+  }
+
+  // Whether to bring a unit before any reader has missed it. Clients that route never ask for
+  // another node's ranges.
+  bool Stocks(const Placement& placement) const {
+    if (placement.owner == Placement::Owner::kOthers) return HoldsAll();
+    return Includes(placement) || (placement.home && HomeFits());
   }
 
   // Whether all the units whose home this is are known to fit, and within `limit` too.
@@ -35,8 +51,7 @@ class Share {
   }
 
  private:
-  // The rest of the disk is for large values, and for tables that are being replaced.
-  uint64_t room() const { return units_.budget() / 4 * 3; }
+  uint64_t room() const { return RoomForTables(units_.budget()); }
 
   const Peers& peers_;
   const UnitStore& units_;

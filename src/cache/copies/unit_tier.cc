@@ -30,7 +30,11 @@ UnitTier::UnitTier(Store& store, std::unique_ptr<UnitStore> units, uint64_t tabl
       units_(std::move(units)),
       table_unit_bytes_(table_unit_bytes),
       peers_(peers),
-      tuning_(tuning) {}
+      tuning_(tuning) {
+  peers_.ring().OnRangesMoved([this] {
+    if (!ranges_moved_.exchange(true) && stocking_began_) peers_.Spawn(FollowRanges());
+  });
+}
 
 Task<Result<Bytes>> UnitTier::Read(Piece piece) {
   std::vector<Bytes> found;
@@ -218,7 +222,9 @@ Task<Result<Bytes>> UnitTier::Serve(Want want, Piece piece) {
 }
 
 void UnitTier::Keep(const Piece& table, const Bytes& bytes) {
-  for (const Piece& unit : UnitsToKeep({table})) {
+  for (const auto& [unit, whole] : PartsOf(table, table_unit_bytes_)) {
+    const Placement placement = peers_.Place(unit);
+    if (!share_.Includes(placement) && !share_.Stocks(placement)) continue;
     // A slice would keep the whole table in memory until the disk had written it.
     if (units_->Accepts(unit))
       units_->Add(unit, Bytes::Copy(bytes.view().substr(unit.offset, unit.size)));
@@ -255,8 +261,42 @@ Task<> UnitTier::Stock() {
   co_await Sleep(tuning_.stock_after);
   copier_.Add(UnitsToKeep(live_tables_.List()), Copier::Need::kStock);
   stocking_began_ = true;
+  if (ranges_moved_) peers_.Spawn(FollowRanges());
   peers_.Spawn(NoteWhenStocked());
   co_await DropLater(std::move(inherited_));
+}
+
+// Members come and go in bunches, so it first lets them settle.
+Task<> UnitTier::FollowRanges() {
+  co_await Sleep(tuning_.stock_after);
+  ranges_moved_ = false;
+  REACHED("cache.ranges_moved");
+  std::vector<Piece> lost;
+  for (const Piece& table : live_tables_.List()) {
+    copier_.Add(UnitsToKeep({table}), Copier::Need::kStock);
+    for (const auto& [unit, whole] : PartsOf(table, table_unit_bytes_)) {
+      if (units_->Contains(unit) && !HasPlace(unit)) lost.push_back(unit);
+    }
+    co_await Yield();
+  }
+  if (lost.empty()) co_return;
+  co_await DropLater(std::move(lost));
+  // While the disk held both, it may have evicted some of what it had gained.
+  for (const Piece& table : live_tables_.List()) {
+    copier_.Add(UnitsToKeep({table}), Copier::Need::kStock);
+    co_await Yield();
+  }
+}
+
+bool UnitTier::HasPlace(const Piece& unit) const {
+  const Placement placement = peers_.Place(unit);
+  return placement.owner != Placement::Owner::kOthers || placement.home ||
+         share_.Includes(placement);
+}
+
+bool UnitTier::LeavesToOthers(const Piece& table) const {
+  return !share_.HoldsAll() && peers_.ring().own_share() > 0 &&
+         peers_.Place(table).owner == Placement::Owner::kOthers;
 }
 
 Task<> UnitTier::NoteWhenStocked() {
@@ -274,7 +314,8 @@ Task<> UnitTier::NoteWhenStocked() {
 Task<> UnitTier::DropLater(std::vector<Piece> units) {
   co_await Sleep(tuning_.drop_after);
   for (const Piece& unit : units) {
-    if (unit.kind != ObjectKind::kTable || live_tables_.Contains(unit.object)) continue;
+    if (unit.kind != ObjectKind::kTable) continue;
+    if (live_tables_.Contains(unit.object) && HasPlace(unit)) continue;
     copier_.Forget(unit);
     units_->Discard(unit);
     co_await Yield();
@@ -285,10 +326,7 @@ std::vector<Piece> UnitTier::UnitsToKeep(const std::vector<Piece>& tables) const
   std::vector<Piece> units;
   for (const Piece& table : tables) {
     for (const auto& [unit, whole] : PartsOf(table, table_unit_bytes_)) {
-      const Placement placement = peers_.Place(unit);
-      if (share_.Includes(placement) || (placement.home && share_.HomeFits())) {
-        units.push_back(unit);
-      }
+      if (share_.Stocks(peers_.Place(unit))) units.push_back(unit);
     }
   }
   return units;

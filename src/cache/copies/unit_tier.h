@@ -38,10 +38,12 @@ class UnitTier {
   // drops those that were replaced while it was away.
   Task<> Stock();
   bool stocked() const { return stocked_; }
+  bool LeavesToOthers(const Piece& table) const;
 
   void YieldToReplay() { pace_.YieldToReplay(); }
 
   uint64_t bytes() const { return units_->bytes(); }
+  uint64_t budget() const { return units_->budget(); }
 
  private:
   // Whether this node has filled the units whose home it is. Most other homes then have too, so
@@ -62,9 +64,13 @@ class UnitTier {
   Task<Result<Bytes>> GetInTurn(Piece piece, Lane lane);
   Task<PeerAnswer> FindAnywhere(UnitPart part, Lane lane);
   Task<> NoteWhenStocked();
-  // Drops the units among these whose tables are not live by then.
+  // Brings the ranges that this node has gained, and drops those that it has lost.
+  Task<> FollowRanges();
+  // False for a unit of another node's range that there is no room for.
+  bool HasPlace(const Piece& unit) const;
+  // Drops the units among these that by then have no place here, or whose tables are not live.
   Task<> DropLater(std::vector<Piece> units);
-  // The units of these tables that belong on this node's disk.
+  // The units of these tables that this node brings to its disk unasked.
   std::vector<Piece> UnitsToKeep(const std::vector<Piece>& tables) const;
 
   Store& store_;
@@ -81,6 +87,7 @@ class UnitTier {
   Copier copier_{*units_, peers_, home_, pace_, tuning_};
   std::atomic<bool> stocking_began_ = false;
   std::atomic<bool> stocked_ = false;
+  std::atomic<bool> ranges_moved_ = false;  // And FollowRanges has yet to look.
   LiveTables live_tables_;
   std::vector<Piece> inherited_ = units_->List();  // From before a restart, until Stock.
 };

@@ -17,7 +17,8 @@ enum class Want : uint8_t {
   kDiscard,    // The piece failed its check, so the peer must drop its unit.
   kRecord,     // The record of the log with that name, which the peer fetches if need be.
   kMeet,       // The addresses that the peer knows. It adds the asker's, which is the name.
-  kNewTable,   // News that a table is in the store, and will soon be live. The piece names it.
+  kNewTable,   // News that a table is in the store, and will soon be live. The piece names it,
+               // and the name may hold its TableKeys.
   kPieceSoon,  // As kPiece, but the asker would rather go to the store than wait for a cold home.
   kLacked,     // An empty answer if the peer lacks the piece, and so must wait for the store.
   kLast = kLacked,

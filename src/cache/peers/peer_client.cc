@@ -9,6 +9,8 @@ namespace {
 
 Counter received_bytes("cache_peer_bytes",
                        "Bytes of tables, blobs and records that came from peers.");
+Counter fetches("cache_peer_fetches",
+                "Pieces that peers were asked for because a reader missed them.");
 Counter failures("cache_peer_failures", "Times a peer was passed over for not answering.");
 
 // A peer replies to every question within its patience, if only with nothing. So a reply that is
@@ -32,6 +34,7 @@ void PeerClient::Ask(const Question& question, const Promise<PeerAnswer>& answer
       awaited_bytes_ + question.most_bytes() > kMaxAwaitedBytes) {
     return answer.Set(std::nullopt);
   }
+  if (question.want == Want::kPiece || question.want == Want::kPieceSoon) fetches.Add();
   Send(question, answer);
   stirred_.Notify();
 }

@@ -40,10 +40,14 @@ Task<> Peers::Meet(std::string address) {
 
 Bytes Peers::Welcome(const std::string& address) {
   Admit({address}, /*members=*/false);
+  return Encode(KnownAddresses());
+}
+
+std::vector<std::string> Peers::KnownAddresses() const {
   std::vector<std::string> addresses;
   addresses.reserve(known_.size());
   for (const auto& entry : known_) addresses.push_back(entry.first);
-  return Encode(addresses);
+  return addresses;
 }
 
 void Peers::SpareLinks() { spared_until_ = Now() + tuning_.spared_for; }
@@ -88,6 +92,7 @@ void Peers::Admit(const std::vector<std::string>& addresses, bool members) {
     }
     if (known.forget_at) known.forget_at = members ? std::nullopt : std::optional(forget_at);
   }
+  ring_.SetKnown(KnownAddresses());
   access_.executor->PostAt(forget_at, [this] { ForgetDeparted(); });
 }
 
@@ -95,6 +100,7 @@ void Peers::ForgetDeparted() {
   std::erase_if(known_, [](const auto& entry) {
     return entry.second.forget_at.value_or(Instant::max()) <= Now();
   });
+  ring_.SetKnown(KnownAddresses());
 }
 
 }  // namespace varve

@@ -33,6 +33,7 @@ class Peers {
   void SpareLinks();
 
   const Ring& ring() const { return ring_; }
+  Ring& ring() { return ring_; }
   Placement Place(const Piece& unit) const { return ring_.Place(unit); }
   // Asks the placement's peer, if it has one. The answer comes within its patience.
   Future<PeerAnswer> Ask(const Placement& placement, Question question);
@@ -53,6 +54,7 @@ class Peers {
   // Those who are not `members` are forgotten after a while, unless they are admitted again.
   void Admit(const std::vector<std::string>& addresses, bool members);
   void ForgetDeparted();
+  std::vector<std::string> KnownAddresses() const;
 
   const PeerAccess access_;
   const CopyTuning& tuning_;

@@ -7,8 +7,12 @@ namespace varve {
 namespace {
 
 Counter fetched_bytes("cache_store_bytes", "Bytes of tables and blobs that came from the store.");
+Counter copied_bytes("cache_copied_bytes",
+                     "Bytes of tables that were brought whole to the disk cache.");
 
 }  // namespace
+
+void CountCopy(const Piece& unit) { copied_bytes.Add(unit.size); }
 
 Task<Result<Bytes>> FetchPiece(Store& store, Piece piece, Lane lane) {
   Result<Bytes> stored =

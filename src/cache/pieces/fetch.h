@@ -11,4 +11,7 @@ Task<Result<Bytes>> FetchPiece(Store& store, Piece piece, Lane lane);
 // The same, into `out`, if Store::GetResident has them.
 bool FetchResident(Store& store, const Piece& piece, char* out);
 
+// Counts a whole unit of a table that was brought for the disk, from the store or a peer.
+void CountCopy(const Piece& unit);
+
 }  // namespace varve

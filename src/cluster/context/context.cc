@@ -1,6 +1,7 @@
 #include "cluster/context/context.h"
 
 #include "base/hooks.h"
+#include "cluster/context/sharing.h"
 
 namespace varve {
 namespace {
@@ -8,11 +9,16 @@ namespace {
 constexpr Duration kMemberMemory = 10min;
 constexpr Duration kAwaitedMemory = 2s;
 
+Member WithDiskOf(const Cache& cache, Member member) {
+  member.cache_disk_bytes = cache.disk_budget();
+  return member;
+}
+
 }  // namespace
 
 NodeShared::NodeShared(NodeEnvironment environment, Member self, Tuning tuning)
     : environment(environment),
-      self(std::move(self)),
+      self(WithDiskOf(*environment.storage.cache, std::move(self))),
       tuning(tuning),
       packer(BlobPacker::Create(environment.storage, *environment.background,
                                 [this] { return views.Load()->applied_ts(); })),
@@ -64,14 +70,18 @@ void NodeShared::SetMembers(std::vector<Member> members) {
   std::vector<std::string> addresses;
   addresses.reserve(members.size());
   for (const Member& member : members) addresses.push_back(member.peer_address);
-  environment.storage.cache->SetMembers(std::move(addresses),
-                                        views.Load()->leadership->peer_address);
-  const std::lock_guard lock(mutex_);
+  const bool by_zone = AllKnowRanges(members);
+  std::unique_lock lock(mutex_);
   std::erase_if(left_,
                 [](const auto& left) { return Now() >= left.second.second + kMemberMemory; });
   for (const Member& member : members_) left_[member.name] = {member, Now()};
   for (const Member& member : members) left_.erase(member.name);
   members_ = std::move(members);
+  lock.unlock();
+  Cache& cache = *environment.storage.cache;
+  // The cache still uses for a while those that have left.
+  cache.SetStrangers(by_zone ? StrangersTo(self, recent_members()) : std::set<std::string>());
+  cache.SetMembers(std::move(addresses), views.Load()->leadership->peer_address);
 }
 
 NodeContext::NodeContext(NodeShared& shared)

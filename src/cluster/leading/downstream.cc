@@ -140,7 +140,7 @@ void Downstream::On(Peer& peer, Hello hello) {
     return other.member && other.member->peer_address == hello.member.peer_address;
   });
   peer.member = std::move(hello.member);
-  tree_.Add(peer.member->peer_address);
+  tree_.Add(peer.member->peer_address, peer.member->zone);
   roster_ = {};
   peer.subscribed = true;
   peer.withheld_from = hello.next_slot;

@@ -9,7 +9,7 @@
 #include "base/async.h"
 #include "cluster/context/context.h"
 #include "cluster/leading/fan_out.h"
-#include "cluster/leading/relay_tree.h"
+#include "cluster/leading/zone_relays.h"
 #include "cluster/messages/messages.h"
 #include "log/log_writer.h"
 #include "sequencer/census.h"
@@ -129,7 +129,7 @@ class Downstream : public Census {
   std::optional<Instant> full_since_;  // They have been full at every look since.
   Instant narrow_at_ = kLongAgo;       // When they had last been full for too long.
   FanOut fan_out_{tuning_};
-  RelayTree tree_{tuning_.relays};
+  ZoneRelays tree_{node_.shared.self.zone, tuning_.relays};
   Bytes roster_;
   Signal membership_;
   TaskScope tasks_;

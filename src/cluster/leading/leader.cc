@@ -3,10 +3,15 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "cluster/context/sharing.h"
 #include "cluster/leading/succession.h"
 
 namespace varve {
 namespace {
+
+RangeGoal GoalFor(const std::vector<Member>& members) {
+  return AllKnowRanges(members) ? RangeGoal::For(DisksOf(members)) : RangeGoal::None();
+}
 
 bool MayHaveThawed(Freezes& freezes) {
   freezes.CheckHostClock();
@@ -57,6 +62,7 @@ Leader::Leader(NodeContext& node)
                      .tuning = &node.shared.tuning,
                      .reserve = &reserve_,
                      .awaited_ts = [this] { return sequencer_.cut_asked_ts(); },
+                     .range_goal = [this] { return GoalFor(node_.shared.recent_members()); },
                      .announce =
                          [this](const CheckpointPtr& checkpoint) {
                            node_.replica.Prepare(checkpoint);

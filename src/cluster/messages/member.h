@@ -19,6 +19,7 @@ struct Member {
   OptionalFields optional_fields;
   std::string zone;        // Nodes that may all be lost at once share one. It may be empty.
   bool keeps_log = false;  // It has a --log-dir, and so can take a seat on a durable panel.
+  uint64_t cache_disk_bytes = 0;
 };
 
 // Names are 1 to 64 letters, digits, dots, dashes and underscores.

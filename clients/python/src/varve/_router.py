@@ -9,6 +9,7 @@ from typing import Any
 from . import errors
 from ._attempts import Attempts
 from ._connection import Access
+from ._guide import Guide
 from ._link import DOUBTFUL, Identity, Limit, Link, NoReplyError, is_own
 from ._signals import own
 from .values import Word, parse_info, parse_nodes
@@ -19,6 +20,8 @@ _DISCOVERY_SECONDS = 30
 # A node that NODES has left out for this long, while no request failed, is forgotten.
 _FORGET_SECONDS = 600
 _LEAST_GREETING_SECONDS = 0.5
+# A node that was chosen only to save time is given up after this much silence.
+_GUIDED_SECONDS = 1.0
 _FIRST_PAUSE_SECONDS = 0.01
 _LONGEST_PAUSE_SECONDS = 0.5
 
@@ -41,6 +44,8 @@ class ClosedError(ValueError):
 class Router:
     """Stays with one node for as long as it answers. Any thread may use it.
 
+    If it is `guided`, it leaves a leader for a follower, and can ask the owner of a key.
+
     It has no lock, which a signal handler or a fork could leave held. A race can only change which
     node is tried next.
     """
@@ -51,7 +56,10 @@ class Router:
         access: Access,
         identity: Identity | None = None,
         advertised: Sequence[str] = (),
+        *,
+        guided: bool = False,
     ) -> None:
+        self._guide = Guide() if guided else None
         self._access = access
         self._identity = identity or Identity()
         self._given = frozenset(addresses)
@@ -69,11 +77,11 @@ class Router:
         failures = []
         for link in list(self._links.values()):
             try:
+                self._current = link
                 self._discover(link, link.open(0))
             except own(errors.UnreachableError) as error:
                 failures.append(str(error))
             else:
-                self._current = link
                 return
         raise errors.UnreachableError("\n".join(failures))
 
@@ -135,6 +143,15 @@ class Router:
                 failure = error
             time.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
+
+    def ask_owner(self, words: Sequence[Word], keys: Sequence[bytes]) -> Any:
+        """The reply to a read from the owner of its keys, in one try. Otherwise None."""
+        if not self._guide or self._closed or time.monotonic() >= self._next_discovery:
+            return None
+        link = self._links.get(self._guide.for_keys(keys))
+        if not link or link is self._current:
+            return None
+        return self._try_guided(self._guide, link, words)
 
     @contextlib.contextmanager
     def send_ahead(
@@ -245,6 +262,7 @@ class Router:
             raise errors.UnreachableError(str(error)) from None
 
     def _discover(self, link: Link, connection: Any, limit: Limit | None = None) -> None:
+        name = connection.node_name
         nodes = parse_nodes(link.exchange(connection, ["NODES"], limit))
         listed = {node.address for node in nodes}
         now = time.monotonic()
@@ -260,6 +278,35 @@ class Router:
         for address, since in self._left_out_since.copy().items():
             if now - since > _FORGET_SECONDS and (gone := self._links.pop(address, None)):
                 gone.close()
+        # A request with a limit has no time to spare, and another discovery will come.
+        if self._guide and len(nodes) > 1 and not limit:
+            self._ask_the_way(self._guide, link, name)
+
+    def _ask_the_way(self, guide: Guide, link: Link, name: str | None) -> None:
+        """Learns the owners from `link`, and leaves it if it is a leader with followers enough."""
+        try:
+            connection = link.open(0, _GUIDED_SECONDS)
+            guide.learn(link.exchange(connection, ["OWNERS"], lambda: _GUIDED_SECONDS))
+        except own(errors.VarveError):  # A node of an earlier release lacks the command.
+            guide.learn(None)
+        follower = self._links.get(guide.in_place_of(name))
+        # NOW needs the leader, so a follower that is cut off from it fails.
+        if follower and self._try_guided(guide, follower, ["NOW"]) and self._current is link:
+            self._current = follower
+
+    def _try_guided(self, guide: Guide, link: Link, words: Sequence[Word]) -> Any:
+        """None after any error, which the node in use gives again if the request is at fault."""
+        connection = None
+        try:
+            connection = link.open(0, _GUIDED_SECONDS)
+            reply = link.exchange(connection, words, lambda: _GUIDED_SECONDS)
+        except own(errors.VarveError) as error:
+            if not connection or isinstance(error, _CURABLE):
+                guide.note_failure(link.address)
+                link.drop_idle()
+            return None
+        guide.note_success()
+        return reply
 
 
 def _nothing() -> None:

@@ -59,10 +59,21 @@ class Session:
     ) -> contextlib.AbstractContextManager[Callable[[], Any]]:
         return self._router.send_ahead(words, can_shrink, self._patience)
 
-    def read(self, command: Word, when: Word, *words: Word, slow: bool = False) -> Any:
-        """For a command whose reply begins with the timestamp that it was read at."""
+    def read(
+        self,
+        command: Word,
+        when: Word,
+        *words: Word,
+        slow: bool = False,
+        keys: Sequence[bytes] = (),
+    ) -> Any:
+        """For a command whose reply begins with the timestamp that it was read at.
+
+        The owner of its `keys` is asked first.
+        """
         least = self._least(when)
-        reply = self.call(command, when, *words, slow=slow)
+        reply = keys and self._router.ask_owner([command, when, *words], keys)
+        reply = reply or self.call(command, when, *words, slow=slow)
         if reply[0] < least:
             reply = self.call(command, least, *words, slow=slow)
         self.seen.reach(reply[0])
@@ -87,7 +98,7 @@ class Session:
         if isinstance(keys, str | bytes):
             raise TypeError("get_many takes a list of keys")
         names = [key.encode() if isinstance(key, str) else key for key in keys]
-        entries = self.read("GETAT", when_word(at), *names)[1] if names else []
+        entries = self.read("GETAT", when_word(at), *names, keys=names)[1] if names else []
         return [
             None if value is None else Row(name, value, version)
             for name, (value, version) in zip(names, entries, strict=True)

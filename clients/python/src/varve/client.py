@@ -54,6 +54,7 @@ def connect(
     timeout: float = 6,
     patience: float = 30,
     strict_deadlines: bool = False,
+    route: bool = True,
 ) -> "Client":
     """Connects to the first of `nodes` that answers, and learns the rest of the cluster from it.
 
@@ -63,6 +64,9 @@ def connect(
 
     With `strict_deadlines`, writes carry NOTAFTER in the place of MAXTS. A write that is given up
     is then always settled, but every client's fresh reads wait for the store while one is out.
+
+    With `route`, the client leaves the leader of four or more nodes for a follower, and sends a
+    read to the node that owns its key. Without it, it stays with one node until that fails.
     """
     addresses = nodes.replace(",", " ").split() if isinstance(nodes, str) else nodes
     if not addresses:
@@ -73,7 +77,8 @@ def connect(
         raise ValueError("tls_ca is empty: give a PEM file, or None")
     authority = None if tls_ca is None else str(Path(tls_ca).absolute())
     secure = tls or tls_ca is not None
-    router = Router(addresses, Access(password, secure, authority, timeout, strict_deadlines, user))
+    access = Access(password, secure, authority, timeout, strict_deadlines, user)
+    router = Router(addresses, access, guided=route)
     router.start()
     return Client(router, patience)
 

@@ -11,6 +11,7 @@
 #include "server/commands/command.h"
 #include "server/commands/deadline.h"
 #include "server/commands/native/info.h"
+#include "server/commands/native/owners.h"
 #include "server/commands/redis/glob.h"
 #include "server/commands/redis/inspection.h"
 
@@ -125,20 +126,6 @@ Task<Status> RunUpgrade(Call call) {
   co_return kOk;
 }
 
-Status RunNodes(Call call) {
-  const Service& service = call.client.service;
-  const std::vector<Member> members = service.node.members();
-  const std::string leader = service.node.view()->leadership->name;
-  call.reply.Array(members.size());
-  for (const Member& member : members) {
-    call.reply.Array(3);
-    call.reply.Bulk(member.name);
-    call.reply.Bulk(member.client_address);
-    call.reply.Bulk(member.name == leader ? "leader" : "follower");
-  }
-  return kOk;
-}
-
 std::string Lowered(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
 
 Task<Status> RunConfigGet(Call call) {
@@ -217,6 +204,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"stepdown", -1, UserRole::kAdmin, RunStepDown, kChanges},
     {"upgrade", -2, UserRole::kAdmin, RunUpgrade, kChanges},
     {"nodes", 1, UserRole::kRead, RunNodes, kKeyless},
+    {"owners", 1, UserRole::kRead, RunOwners, kChecksPrefixes},
     {"info", -1, UserRole::kRead, RunInfo, kQueues | kKeyless},
     {"config", -2, UserRole::kRead, RunConfig, kKeyless, {}, RefineConfig},
 });
