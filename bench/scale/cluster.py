@@ -92,7 +92,7 @@ class Cluster:
         totals: dict[str, float] = {}
         for node in self.nodes:
             for field, value in node.info().items():
-                if not isinstance(value, str):
+                if isinstance(value, int | float):
                     name = field.removeprefix("varve_")
                     totals[name] = totals.get(name, 0) + value
         return totals
