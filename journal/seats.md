@@ -52,7 +52,7 @@ A thread cannot raise its own priority without a privilege. Linux 6.12 lets it a
 | As it is | 2.6, 1.3, 0.1 | 4.9, 5.7, 3.0 |
 | `sched_setattr` with a slice of 0.1 ms | 2.7, 1.6, 2.6 | 5.8, 4.1, 4.5 |
 
-So it was left out. The runs were noisy, and a quiet machine may say otherwise. To make the serving threads nicer was not tried: they would then yield to every other program too.
+So it was left out at first. The runs were noisy, and [a quiet machine said otherwise](overload-and-waking.md#short-slices). To make the serving threads nicer was not tried: they would then yield to every other program too.
 
 ## The default
 

@@ -173,7 +173,7 @@ That is a question for a quiet machine of 32 cores, with the nodes' logs kept, w
 
 These are single runs of 40 s, far, with 5 million rows, 192 MiB of memory cache and 256 of disk, which share about as much as the full job. The host took 0.4 to 3 cores. No answer was wrong.
 
-| Build | Deputies | Changes of leader | Requests that failed | Gets that were dropped under way |
+| Build | Deputies | Changes of leader | Requests that failed | Gets that were dropped unsent |
 | --- | --- | --- | --- | --- |
 | 2bb57ee3 | 2 | 2, 2 | 895,000, 786,000 | 291,000, 330,000 |
 | The same, with `NOTAFTER` | 2 | 1 | 653,000 | 98,000 |
@@ -182,7 +182,6 @@ These are single runs of 40 s, far, with 5 million rows, 192 MiB of memory cache
 | 0.4.0 | 0 | 0 | 0 | 0 |
 
 **The store's queue of new connections overflows.** The kernel counted 156,000 overflows in the first two runs. In the three with deputies of 2bb57ee3, the log stood still for seconds, followers stood for that reason, and their own claims could not reach the store either.
-The likely loop is this: a late peer is raced by a get, the get that loses is dropped with its connection, and `blob_server`, which accepts on one thread, falls behind the new ones. Then the log cannot connect.
-It came in all four runs with deputies and in none of three without, and costs the newer build far more. **Why deputies set it off is not known,** nor whether the uncapped copies of stalled requests feed it.
+It came in all four runs with deputies and in none of three without, and costs the newer build far more.
 
-Next: keep a dropped get's connection, bound the races with the store, and keep open connections for the log. Then copy less between peers, through owners of ranges.
+The first guess was that a get which loses to a late peer is dropped with its connection. That was wrong: the dropped gets in the table were never sent. [The cause and the fix](overload-and-waking.md#the-flood-of-connections) lie in the copies of slow requests.
