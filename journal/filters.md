@@ -38,7 +38,15 @@ Pages of long scans already had threads of their own, but a first page, a small 
 may examine 25,000 rows in any of those, so every filtered page goes to those threads, and one that would run ahead in a pipeline waits for its turn.
 
 A large value is fetched only at the end of a page. From the first one on, rows wait in `FilteredRows`, which keeps their order and
-leaves the collector of plain scans as it was. A scan with no filter pays two tests of a null pointer for each row.
+leaves the collector of plain scans as it was.
+
+At first one loop served both kinds of page, with two tests of a null pointer for each row, which was guessed to be free. `DIGEST` of 500,000 rows, on both
+builds in turn, gave these least CPU times for a row in three runs of 30:
+
+| | Before filters, ns | With them |
+| --- | --- | --- |
+| One loop | 260, 258, 256 | 268, 265, 263 |
+| A loop for each kind | 270, 256, 260 | 258, 256, 264 |
 
 ## Splitting a range
 

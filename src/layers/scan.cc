@@ -83,6 +83,7 @@ std::vector<BlobPointer> UpcomingValues(RowCursor& cursor, const Course& course,
 Task<Status> Walk(RowCursor& cursor, const Course& course, const RangeQuery& query,
                   const StorageTuning& tuning, GapWalk& gaps, Page& page, auto is_full, auto take,
                   auto may_fetch) {
+  const bool skips_values = SkipsValues(query);
   std::string last_key;
   const Instant began = Now();
   bool slow = false;
@@ -108,7 +109,7 @@ Task<Status> Walk(RowCursor& cursor, const Course& course, const RangeQuery& que
       co_return kOk;
     }
     last_key = row.key;
-    if (turn.Spend(SkipsValues(query) ? 0 : row.payload.size())) {
+    if (turn.Spend(skips_values ? 0 : row.payload.size())) {
       co_await Yield();
       slow = Now() - began > kLongestPage;
     }
@@ -207,17 +208,25 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   RowCollector rows(page, query);
   const auto filtered = query.filter ? std::make_unique<FilteredRows>(page, query, rows) : nullptr;
   GapWalk gaps(*view_, ts_, query.reverse);
-  const auto is_full = [&] {
-    if (filtered) return filtered->IsFull(storage.tuning);
-    return page.rows.size() >= query.limit || rows.bytes() >= storage.tuning.page_bytes;
+  // Each kind of page has its own loop, so that a plain one pays nothing for filters.
+  const auto walk = [&](auto is_full, auto collect) {
+    const auto take = [&, collect](const RowView& row) -> Status {
+      if (std::exchange(drop_a_row, false)) return kOk;
+      gaps.EndBefore(row.key);
+      return collect(row);
+    };
+    return Walk(*cursor, course, query, storage.tuning, gaps, page, is_full, take,
+                [this] { return MayFetch(); });
   };
-  const auto take = [&](const RowView& row) -> Status {
-    if (std::exchange(drop_a_row, false)) return kOk;
-    gaps.EndBefore(row.key);
-    return filtered ? Collect(row, *filtered) : Collect(row, query, rows);
-  };
-  const Status room = co_await Walk(*cursor, course, query, storage.tuning, gaps, page, is_full,
-                                    take, [this] { return MayFetch(); });
+  Task<Status> walking = filtered
+                             ? walk([&] { return filtered->IsFull(storage.tuning); },
+                                    [&](const RowView& row) { return Collect(row, *filtered); })
+                             : walk(
+                                   [&, limit = query.limit, most = storage.tuning.page_bytes] {
+                                     return page.rows.size() >= limit || rows.bytes() >= most;
+                                   },
+                                   [&](const RowView& row) { return Collect(row, query, rows); });
+  const Status room = co_await walking;
   if (!room.ok()) {
     // To start again would throw away the rows, and all that was read ahead.
     const bool worth_keeping =
