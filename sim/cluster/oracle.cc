@@ -1,5 +1,7 @@
 #include "sim/cluster/oracle.h"
 
+#include <algorithm>
+
 #include <absl/strings/numbers.h>
 
 namespace varve::sim {
@@ -73,23 +75,28 @@ void Oracle::Apply(Timestamp ts, const Commit& commit) {
   folded_ = {};
 }
 
+void Oracle::Fold(const Commit& commit, const Op& op, Timestamp ts, Versions& versions) {
+  if (op.kind == OpKind::kCheck || op.kind == OpKind::kReap) return;
+  const Entry before = EntryAt(versions, ts, ts);
+  const std::optional<Timestamp> expiry = NewExpiry(commit, op, ts, before);
+  if (op.kind == OpKind::kExpire && (!before.present() || !expiry)) return;
+  Version after{op.kind == OpKind::kExpire ? before.value : op.value,
+                expiry.value_or(before.expires_ts)};
+  if (op.kind == OpKind::kIncrement) {
+    const std::optional<int64_t> sum = Incremented(before, op.delta);
+    if (!sum && MayFailAlone(op)) return;
+    after.value = Bytes(std::to_string(sum.value_or(0)));
+  }
+  const bool deletes =
+      op.kind == OpKind::kDelete || op.kind == OpKind::kDel || HasEnded(after.expires_ts, ts);
+  if (!deletes || before.present()) versions[ts] = deletes ? Version{} : after;
+}
+
 const Oracle::Rows& Oracle::rows() const {
   for (auto next = commits_.upper_bound(folded_); next != commits_.end(); ++next) {
     folded_ = next->first;
     for (const Op& op : next->second.ops) {
-      Versions& versions = rows_[op.key];
-      if (op.kind == OpKind::kCheck || op.kind == OpKind::kReap) continue;
-      const Entry before = EntryAt(versions, folded_, folded_);
-      const std::optional<Timestamp> expiry = NewExpiry(next->second, op, folded_, before);
-      if (op.kind == OpKind::kExpire && (!before.present() || !expiry)) continue;
-      Version after{op.kind == OpKind::kExpire ? before.value : op.value,
-                    expiry.value_or(before.expires_ts)};
-      if (op.kind == OpKind::kIncrement) {
-        after.value = Bytes(std::to_string(Incremented(before, op.delta).value_or(0)));
-      }
-      const bool deletes = op.kind == OpKind::kDelete || op.kind == OpKind::kDel ||
-                           HasEnded(after.expires_ts, folded_);
-      if (!deletes || before.present()) versions[folded_] = deletes ? Version{} : after;
+      Fold(next->second, op, folded_, rows_[op.key]);
     }
   }
   return rows_;
@@ -112,6 +119,11 @@ Result<int64_t> Oracle::Judge(Timestamp at, const Commit& commit) const {
       ++deleted;
     }
     if (op.kind != OpKind::kIncrement) continue;
+    if (MayFailAlone(op)) {
+      if (Incremented(entry, 0) && !Incremented(entry, op.delta))
+        deleted |= int64_t{1} << op.value.view().front();
+      continue;
+    }
     sum = Incremented(entry, op.delta);
     if (!sum) return Error{ErrorCode::kInvalid, op.key};
   }
@@ -169,6 +181,27 @@ std::set<Timestamp> Oracle::Expiries() const {
     }
   }
   return times;
+}
+
+std::vector<KeyChange> Oracle::Changes(Timestamp since, Timestamp until, const KeyRange& range,
+                                       const Deletes& seen) const {
+  std::vector<KeyChange> changes;
+  for (const auto& [key, versions] : rows()) {
+    if (!Contains(range, key)) continue;
+    std::set<Timestamp> times = seen.contains(key) ? seen.at(key) : std::set<Timestamp>();
+    for (const auto& [ts, version] : versions) times.insert(ts);
+    Version old;
+    for (const Timestamp ts : times) {
+      const auto written = versions.find(ts);
+      if (written == versions.end() && !(old.value && HasEnded(old.expires_ts, ts))) continue;
+      const Version now = written == versions.end() ? Version{} : written->second;
+      if (ts > since && ts <= until) changes.push_back({ts, key, now.value, old.value});
+      old = now;
+    }
+  }
+  std::ranges::sort(changes, {},
+                    [](const KeyChange& one) { return std::tie(one.version, one.key); });
+  return changes;
 }
 
 }  // namespace varve::sim

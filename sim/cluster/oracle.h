@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "layers/changes.h"
 #include "layers/query.h"
 #include "proposal/command.h"
 
@@ -28,6 +29,11 @@ class Oracle {
   std::vector<HistoryEntry> History(Timestamp at, const std::string& key) const;
   // The timestamps at which a key expired, or will unless it is written first.
   std::set<Timestamp> Expiries() const;
+  // By version and then by key, each with the value before it. A leader deletes an expired row when
+  // it likes, so of the deletes that were `seen`, those count that were the first after an expiry.
+  using Deletes = std::map<std::string, std::set<Timestamp>>;
+  std::vector<KeyChange> Changes(Timestamp since, Timestamp until, const KeyRange& range = {},
+                                 const Deletes& seen = {}) const;
 
  private:
   // A key expires as if it had been deleted then, unless it has a later version by then.
@@ -38,6 +44,7 @@ class Oracle {
   using Versions = std::map<Timestamp, Version, std::greater<>>;
   using Rows = std::map<std::string, Versions>;
 
+  static void Fold(const Commit& commit, const Op& op, Timestamp ts, Versions& versions);
   // Folds the commits that are not yet in `rows_`.
   const Rows& rows() const;
   // What a commit 1 us after `at` finds of the key, and when that last changed.

@@ -9,7 +9,7 @@ constexpr Duration kAnswerPromise = 4s;
 
 bool MayBeSlow(const Operation& operation) {
   return operation.As<HashCall>() != nullptr || operation.As<CheckpointCall>() != nullptr ||
-         operation.As<StepDownCall>() != nullptr;
+         operation.As<StepDownCall>() != nullptr || operation.As<ChangesCall>() != nullptr;
 }
 
 }  // namespace

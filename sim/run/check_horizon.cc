@@ -8,12 +8,6 @@ namespace {
 // What a span of the cluster's clock lasts at the least: it may drift by 1% and slew by 0.5%.
 WorldTime Shrunk(Duration span) { return span * 98 / 100; }
 
-template <typename T>
-const T* CommandOf(const Operation& operation) {
-  const auto* call = operation.As<AdminCall>();
-  return call == nullptr ? nullptr : std::get_if<T>(&call->command);
-}
-
 struct GrantedPin {
   const Operation* grant = nullptr;
   Timestamp ts;
@@ -61,6 +55,8 @@ std::optional<Timestamp> RefusedTimestamp(const Operation& operation, const Trut
     return oldest;
   }
   if (const auto* pin = CommandOf<AddPin>(operation)) return pin->ts;
+  if (const auto* move = CommandOf<MoveCursor>(operation)) return move->ts;
+  if (const auto* call = operation.As<ChangesCall>()) return call->since;
   const When when = operation.when().value_or(When::Latest());
   if (when.kind == When::Kind::kAgo) return Timestamp{};
   if (when.kind == When::Kind::kAt) return when.ts;

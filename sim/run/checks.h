@@ -22,6 +22,10 @@ void CheckReads(History& history, const Truth& truth);
 // CheckReads, which finds horizons in what HISTORY left out.
 void CheckHorizon(History& history, const Truth& truth);
 
+// A feed has exactly the changes that were committed. A cursor stays where it was put, and holds
+// the horizon. Call it after CheckHorizon, which finds horizons in refusals.
+void CheckFeed(History& history, const Truth& truth);
+
 // Every request is answered in time.
 void CheckAnswers(History& history);
 

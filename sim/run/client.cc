@@ -47,6 +47,10 @@ Task<Result<Answer>> Collect(Future<Status> finished, std::shared_ptr<Read> read
 }
 
 auto Ask(Session& session, const HashCall& call) { return session.Hash(call.when, call.range); }
+auto Ask(Session& session, const ChangesCall& call) {
+  return session.Changes(When::At(call.since), call.query, call.block);
+}
+auto Ask(Session& session, const CursorsCall& /*call*/) { return session.Cursors(); }
 auto Ask(Session& session, const PinsCall& /*call*/) { return session.Pins(); }
 auto Ask(Session& session, const CheckpointCall& /*call*/) { return session.Checkpoint(); }
 auto Ask(Session& session, const StepDownCall& call) { return session.StepDown(call.successor); }

@@ -51,6 +51,10 @@ std::string Text(const AdminCall& call) {
   if (const auto* pin = std::get_if<RemovePin>(&call.command)) {
     return fmt::format("UNPIN {}", pin->id);
   }
+  if (const auto* move = std::get_if<MoveCursor>(&call.command)) {
+    return fmt::format("CURSOR {} {} {}", move->ts ? "SET" : "DEL", move->name,
+                       move->ts.value_or(Timestamp{}));
+  }
   const auto& setting = std::get<Configure>(call.command).changes.front();
   return fmt::format("CONFIG SET {} {}us", setting.name, setting.value.count());
 }
@@ -75,6 +79,19 @@ std::string Text(const HashCall& call) {
 std::string Text(const HistoryCall& call) {
   std::string text = fmt::format("HISTORY {} LIMIT {}", Quoted(call.key), call.limit);
   for (const HistoryEntry& entry : call.answer) text += fmt::format(" @{}", entry.version);
+  return text;
+}
+
+std::string Text(const ChangesCall& call) {
+  return fmt::format("CHANGES {} {} LIMIT {} BLOCK {}us ({} changes)", call.since,
+                     Text(call.query.range), call.query.limit, call.block.count(),
+                     call.answer.changes.size());
+}
+
+std::string Text(const CursorsCall& call) {
+  std::string text = "CURSOR LIST";
+  for (const FeedCursor& cursor : call.answer)
+    text += fmt::format(" {}@{}", cursor.name, cursor.ts);
   return text;
 }
 

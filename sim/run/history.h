@@ -69,6 +69,17 @@ struct HistoryCall {
   std::vector<HistoryEntry> answer;
 };
 
+struct ChangesCall {
+  Timestamp since;
+  ChangeQuery query;
+  Duration block{};
+  ChangePage answer;
+};
+
+struct CursorsCall {
+  std::vector<FeedCursor> answer;
+};
+
 struct PinsCall {
   std::vector<PinStatus> answer;
 };
@@ -83,7 +94,7 @@ struct StepDownCall {
 };
 
 using Call = std::variant<CommitCall, AdminCall, GetCall, RangeCall, HashCall, HistoryCall,
-                          PinsCall, CheckpointCall, StepDownCall>;
+                          ChangesCall, CursorsCall, PinsCall, CheckpointCall, StepDownCall>;
 
 struct Operation {
   template <typename T>
@@ -127,6 +138,12 @@ struct Operation {
   // The memory that its last try was charged for.
   size_t charged = 0;
 };
+
+template <typename T>
+const T* CommandOf(const Operation& operation) {
+  const auto* call = operation.As<AdminCall>();
+  return call == nullptr ? nullptr : std::get_if<T>(&call->command);
+}
 
 struct HorizonSighting {
   WorldTime when;

@@ -73,6 +73,7 @@ ErrorTally Check(History& history, const Plan& plan) {
   CheckWrites(history, truth);
   CheckReads(history, truth);
   CheckHorizon(history, truth);
+  CheckFeed(history, truth);
   CheckAnswers(history);
   const Excuses excuses(history, plan);
   CheckCollection(history, plan, excuses);

@@ -13,10 +13,13 @@ Workload::Workload(Stage& stage) : requests_(stage), flood_(stage, requests_.Spl
   const std::vector<Actor::Action> actions = Actor::DrawActions(random);
   while (actors_.size() < stage.plan.clients)
     actors_.emplace_back(stage, requests_.Split(), actions);
+  for (auto left = random.OneOf<size_t>({0, 1, 3}); left > 0; --left)
+    consumers_.emplace_back(stage, requests_.Split(), fmt::format("consumer-{}", left));
 }
 
 bool Workload::finished() const {
-  return flood_.finished() && std::ranges::all_of(actors_, &Actor::finished);
+  return flood_.finished() && std::ranges::all_of(actors_, &Actor::finished) &&
+         std::ranges::all_of(consumers_, &Consumer::finished);
 }
 
 std::vector<Actor::Action> Actor::DrawActions(Random& random) {
@@ -81,6 +84,9 @@ Task<> Actor::Audit(Client& client) {
 Task<> Actor::WriteOnce(Client& client) {
   const bool harmless = random_.Chance(0.1);
   Commit commit = harmless ? requests_.HarmlessCommit() : requests_.AnyCommit();
+  for (int bit = 32; Op & op : commit.ops) {
+    if (op.kind == OpKind::kIncrement && random_.Chance(0.5)) LetFailAlone(op, bit++);
+  }
   co_await Try(client, CommitCall{&client.Prepare(std::move(commit), harmless)});
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "sim/run/client.h"
+#include "sim/run/consumer.h"
 #include "sim/run/flood.h"
 #include "sim/run/requests.h"
 
@@ -63,6 +64,7 @@ class Workload {
   Requests requests_;
   Flood flood_;
   std::deque<Actor> actors_;
+  std::deque<Consumer> consumers_;
 };
 
 }  // namespace varve::sim

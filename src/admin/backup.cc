@@ -10,6 +10,7 @@
 #include "admin/offline_tree.h"
 #include "base/limits.h"
 #include "base/quantities.h"
+#include "client/changes.h"
 #include "client/pin.h"
 #include "custody/owned_store.h"
 #include "layers/check_format.h"
@@ -34,6 +35,7 @@ Task<Result<Settings>> FetchSettings(client::Client& client) {
   CO_RETURN_IF_ERROR(reader.Finish());
   Settings settings;
   for (const SettingSpec& spec : kSettingSpecs) {
+    if (!values.contains(spec.name)) continue;  // The node is of an earlier release.
     CO_ASSIGN_OR_RETURN(settings.*spec.field, ParseDuration(values[spec.name]));
   }
   CO_ASSIGN_OR_RETURN(settings.deputies, ParseDeputies(values[kDeputiesSetting]));
@@ -48,6 +50,17 @@ Task<Result<FormatNumber>> FetchFormat(client::Client& client) {
   co_return format;
 }
 
+// A restored cluster refuses a cursor's timestamp unless it is the backup's. Without its cursor, a
+// consumer would start afresh, and never learn that it had missed or seen too many changes.
+Task<Result<std::vector<FeedCursor>>> FetchCursors(client::Client& client, FormatNumber format) {
+  std::vector<FeedCursor> cursors;
+  if (!RequireFormat4(format, "a cursor").ok()) co_return cursors;
+  CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call({"CURSOR", "LIST"}));
+  CO_ASSIGN_OR_RETURN(auto places, client::ParseCursors(reply.view()));
+  for (auto& [name, ts] : places) cursors.push_back({std::move(name), ts});
+  co_return cursors;
+}
+
 struct Request {
   ClusterId source;
   Timestamp ts;
@@ -56,13 +69,15 @@ struct Request {
   // How far the cluster's clock is ahead of the date. A restore must skip that much more (G3).
   Duration lead{};
   FormatNumber format = 0;  // The cluster's.
+  std::vector<FeedCursor> cursors;
 };
 
 Manifest WithBackup(Manifest manifest, const Request& request) {
-  const auto& [source, ts, settings, keep, lead, format] = request;
+  const auto& [source, ts, settings, keep, lead, format, cursors] = request;
   manifest.cut.time = {ts, lead};
   ClusterState& state = manifest.cut.state;
   state.settings = settings;
+  state.cursors = cursors;
   // No higher than it need be, so that the backup is still of use if an upgrade is undone.
   state.format = std::max(state.format, format);
   state.pins.push_back({.id = static_cast<int64_t>(source.value), .ts = ts});
@@ -252,6 +267,7 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
   CO_RETURN_IF_ERROR(descends);
   CO_ASSIGN_OR_RETURN(const Settings settings, co_await FetchSettings(client));
   CO_ASSIGN_OR_RETURN(const FormatNumber format, co_await FetchFormat(client));
+  CO_ASSIGN_OR_RETURN(const auto cursors, co_await FetchCursors(client, format));
   // The last backup may have been killed between its root and its sweep.
   CO_RETURN_IF_ERROR(co_await SweepIfUnrivalled(before));
   CO_ASSIGN_OR_RETURN(const int64_t now, co_await client.CallForInteger({"NOW"}));
@@ -263,7 +279,8 @@ Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage,
         "it and back up again",
         lead / 1ms);
   }
-  const Request request{lineage.id, ts, settings, options.keep, std::max(lead, Duration{}), format};
+  const Request request{lineage.id, ts,     settings, options.keep, std::max(lead, Duration{}),
+                        format,     cursors};
 
   CO_ASSIGN_OR_RETURN(Backups backups, co_await ResumeOrStartOver(client, ts, before));
   CopyTally tally;

@@ -33,6 +33,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"status", DefineStatus, "Show how every node is doing"},
     {"scan", DefineScan, "Print the rows in a range, at one timestamp"},
     {"export", DefineExport, "Write the rows at one timestamp as JSON Lines"},
+    {"changes", DefineChanges, "Print the writes and deletes after a timestamp, as JSON Lines"},
     {"import", DefineImport, "Load rows from JSON Lines or CSV"},
     {"backup", DefineBackup, "Copy the state at one timestamp to another store"},
     {"restore", DefineRestore, "Make a new cluster in an empty store, from a backup"},

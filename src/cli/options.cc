@@ -62,6 +62,7 @@ void AddSettingOptions(CLI::App& command, Settings& settings) {
       {"retention", "How far back reads may go without a pin"},
       {"checkpoint-interval", "How often the leader publishes a checkpoint"},
       {"lease", "How long the cluster waits for a silent leader"},
+      {kCursorRetentionSetting, "How far back a cursor of the change feed keeps history"},
   };
   for (const SettingSpec& spec : kSettingSpecs) {
     const auto in_range = [name = spec.name](const std::string& text) {

@@ -21,6 +21,7 @@ Action DefineUp(CLI::App& command);
 Action DefineStatus(CLI::App& command);
 Action DefineScan(CLI::App& command);
 Action DefineExport(CLI::App& command);
+Action DefineChanges(CLI::App& command);
 Action DefineImport(CLI::App& command);
 Action DefineBackup(CLI::App& command);
 Action DefineRestore(CLI::App& command);

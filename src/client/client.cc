@@ -22,7 +22,8 @@ constexpr Duration kLongestWriteTime = 10min;
 
 // How long a healthy node may be silent over a request, while it fetches large values.
 Duration FetchTime(const Request& request) {
-  const bool fetches = request.front() == "RANGE" || request.front() == "GETAT";
+  const bool fetches =
+      request.front() == "RANGE" || request.front() == "GETAT" || request.front() == "CHANGES";
   return fetches ? TransferTime(kMaxReadBytes) : Duration();
 }
 

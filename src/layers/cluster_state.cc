@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
 #include "base/limits.h"
@@ -50,6 +51,13 @@ bool IsSound(const std::vector<TimeSpan>& standstills) {
          AreInOrder(standstills);
 }
 
+bool IsSound(const std::vector<FeedCursor>& cursors) {
+  const auto sound = [](const FeedCursor& cursor) {
+    return IsSound(cursor.ts) && CheckCursorName(cursor.name).ok();
+  };
+  return cursors.size() <= kMaxCursors && std::ranges::all_of(cursors, sound);
+}
+
 }  // namespace
 
 Status ChangeSetting(Settings& settings, std::string_view name, Duration value) {
@@ -64,8 +72,8 @@ Status ChangeSetting(Settings& settings, std::string_view name, Duration value) 
     return kOk;
   }
   return MakeError(ErrorCode::kInvalid,
-                   "{} is not a setting; they are retention, checkpoint-interval, lease and "
-                   "deputies",
+                   "{} is not a setting; they are retention, checkpoint-interval, lease, "
+                   "cursor-retention and deputies",
                    Quoted(name));
 }
 
@@ -87,6 +95,17 @@ std::string_view DurabilityOf(const Settings& settings) {
   return IsDurable(settings) ? "deputies" : "store";
 }
 
+Status CheckCursorName(std::string_view name) {
+  if (!name.empty() && name.size() <= kMaxCursorNameBytes &&
+      std::ranges::all_of(name, absl::ascii_isgraph)) {
+    return kOk;
+  }
+  return MakeError(
+      ErrorCode::kInvalid,
+      "a cursor's name has 1 to {} printable ASCII characters and no spaces, unlike {}",
+      kMaxCursorNameBytes, Quoted(name));
+}
+
 bool IsSound(Timestamp ts) {
   constexpr int64_t kFarthest = int64_t{1} << 59;  // Some 18,000 years from 1970.
   return ts.value > -kFarthest && ts.value < kFarthest;
@@ -105,8 +124,11 @@ bool IsSound(const ClusterState& state) {
          IsSound(state.horizon) && IsSound(state.token_horizon) && IsSound(state.timer_horizon) &&
          IsSound(state.closed_blob_ticket) && IsSound(state.timeline) &&
          IsSound(state.calendar.lines) && IsSound(state.calendar.unchecked) &&
-         IsSound(state.standstills) &&
+         IsSound(state.standstills) && IsSound(state.cursors) &&
          IsSound(ClusterTime{state.restored_on, state.lead_at_step.value_or(0s)}) &&
+         std::ranges::all_of(
+             state.lost_tails,
+             [](TimeSpan lost) { return IsSound(lost.from) && IsSound(lost.until); }) &&
          state.reigns.size() <= kReignsRemembered && state.pins.size() <= kMaxPins &&
          std::ranges::all_of(state.pins, sound);
 }

@@ -38,6 +38,8 @@ struct Settings {
   // store, and outlasts a stall of it. It is off because the loss of all the panel's disks then
   // loses the last writes. Turn it on where the store is far away (journal/durable-panel.md).
   std::optional<Durability> durability;
+  // A cursor that is further behind than this holds the horizon no longer.
+  Duration cursor_retention = 24h;
 };
 
 inline bool IsDurable(const Settings& settings) {
@@ -54,10 +56,12 @@ struct SettingSpec {
   Duration most;
 };
 
-inline constexpr std::array<SettingSpec, 3> kSettingSpecs = {{
+inline constexpr std::string_view kCursorRetentionSetting = "cursor-retention";
+inline constexpr std::array<SettingSpec, 4> kSettingSpecs = {{
     {"retention", &Settings::retention, 1s, 24h * 365 * 10},
     {"checkpoint-interval", &Settings::checkpoint_interval, 100ms, 24h},
     {"lease", &Settings::lease, 100ms, kLongestLease},
+    {kCursorRetentionSetting, &Settings::cursor_retention, 1s, 24h * 365 * 10},
 }};
 
 // Fails with kInvalid for an unknown name or a value out of range.
@@ -76,6 +80,18 @@ struct Pin {
   Timestamp steady_expiry;
   OptionalFields optional_fields;
 };
+
+// A consumer's place in the change feed: it has had every change up to `ts`.
+struct FeedCursor {
+  std::string name;
+  Timestamp ts;
+  OptionalFields optional_fields;
+};
+
+inline constexpr size_t kMaxCursors = 1'024;
+inline constexpr size_t kMaxCursorNameBytes = 128;
+// Fails with kInvalid unless it is printable ASCII with no spaces, and neither empty nor too long.
+Status CheckCursorName(std::string_view name);
 
 // The timestamps from `from` up to, but not including, `until`.
 struct TimeSpan {
@@ -135,6 +151,11 @@ struct ClusterState {
   std::optional<Duration> lead_at_step;
   // Every row that expired at or before this has been deleted or overwritten in the log.
   Timestamp timer_horizon;
+  // From format 4. In order of name.
+  std::vector<FeedCursor> cursors;
+  // What each takeover that accepted a loss may have lost, oldest first, until the horizon passes
+  // it. The clock goes on from the end of the last (H9).
+  std::vector<TimeSpan> lost_tails;
 };
 
 // Whether a value from the store or from a peer is one that a node could have written. Sums and

@@ -8,6 +8,7 @@
 #include "base/limits.h"
 #include "base/result.h"
 #include "base/types.h"
+#include "layers/change_lists.h"
 #include "layers/checkpoint.h"
 #include "layers/cluster_state.h"
 #include "layers/freshness.h"
@@ -62,7 +63,8 @@ struct View {
   std::optional<Error> damage;
   // Shared by all of a node's Views. It changes what a scan costs, and never what it finds.
   std::shared_ptr<Gaps> gaps = std::make_shared<Gaps>();
-  // Shared too.
+  // These two are shared too.
+  std::shared_ptr<ChangeLists> change_lists = std::make_shared<ChangeLists>();
   std::shared_ptr<Misses> misses = std::make_shared<Misses>();
   // After the miss of this number, no root named a later checkpoint than this View's. So whatever
   // had been missed in this checkpoint by then was lost, and not collected.

@@ -104,6 +104,8 @@ void AddOp(Commit& commit, Op op, std::optional<Expiry> expiry) {
 Status CheckFormatAllows(const Commit& commit, FormatNumber format) {
   if (!HasExtras(commit)) return kOk;
   if (!commit.row_headers.empty()) RETURN_IF_ERROR(RequireFormat4(format, "a row header"));
+  if (std::ranges::any_of(commit.ops, MayFailAlone))
+    return RequireFormat4(format, "an overlapping increment");
   // To keep or end an expiry is harmless where there can be none.
   const bool sets_one = std::ranges::any_of(commit.ops, [&commit](const Op& op) {
     const Expiry* expiry = ExpiryOf(commit, op);
@@ -125,6 +127,7 @@ Status Validate(const Command& command) {
   if (const auto* commit = std::get_if<Commit>(&command)) return Check(*commit);
   if (const auto* pin = std::get_if<AddPin>(&command)) return CheckLifetime(pin->lifetime);
   if (const auto* pin = std::get_if<RenewPin>(&command)) return CheckLifetime(pin->lifetime);
+  if (const auto* move = std::get_if<MoveCursor>(&command)) return CheckCursorName(move->name);
   if (const auto* configure = std::get_if<Configure>(&command)) {
     RETURN_IF_ERROR(Changed(Settings{}, *configure));
   }

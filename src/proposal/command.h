@@ -1,6 +1,8 @@
 // What a client can ask the leader to do.
 #pragma once
 
+#include <algorithm>
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -71,6 +73,20 @@ struct Commit {
   std::vector<std::optional<Expiry>> expiries;
 };
 
+// From format 4, an increment may fail alone, as in Redis's EXEC: it is left out, and the other ops
+// apply. It leaves the receipt's number to the deletes, but sets one bit of it if it overflows.
+// That bit's place is kept as the op's value, so that no other commit grows by a field.
+inline void LetFailAlone(Op& increment, int overflow_bit) {
+  increment.value = Bytes(std::string(1, static_cast<char>(overflow_bit)));
+}
+inline bool MayFailAlone(const Op& op) {
+  return op.kind == OpKind::kIncrement && !op.value.empty();
+}
+inline uint64_t OverflowMask(const Op& op) { return uint64_t{1} << (op.value.view().front() & 63); }
+
+// The integers that a commit wrote, by key.
+using WrittenNumbers = std::map<std::string, int64_t>;
+
 // `op` must be one of the commit's own. Null if it has none.
 inline const Expiry* ExpiryOf(const Commit& commit, const Op& op) {
   if (commit.expiries.empty()) return nullptr;
@@ -80,7 +96,8 @@ inline const Expiry* ExpiryOf(const Commit& commit, const Op& op) {
   return expiry ? &*expiry : nullptr;
 }
 inline bool HasExtras(const Commit& commit) {
-  return !commit.row_headers.empty() || !commit.expiries.empty();
+  return !commit.row_headers.empty() || !commit.expiries.empty() ||
+         std::ranges::any_of(commit.ops, MayFailAlone);
 }
 void AddOp(Commit& commit, Op op, std::optional<Expiry> expiry);
 // Fails as RequireFormat4 does if the commit asks for what release 0.4.0 would ignore or misread.
@@ -148,8 +165,17 @@ struct RaiseFormat {
   DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
 };
 
-using Command =
-    std::variant<Commit, AddPin, RenewPin, RemovePin, Configure, CutNow, HandOver, RaiseFormat>;
+// Makes or moves a cursor, or with no timestamp removes it. A leader of 0.4.0 could not decode it.
+struct MoveCursor {
+  std::string name;
+  std::optional<Timestamp> ts;
+  OptionalFields optional_fields;
+  NotAfter not_after;
+  DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
+};
+
+using Command = std::variant<Commit, AddPin, RenewPin, RemovePin, Configure, CutNow, HandOver,
+                             RaiseFormat, MoveCursor>;
 
 Deadline DeadlineOf(const Command& command);
 // Each has the command keep to this deadline, as well as to any that it has.

@@ -1,5 +1,9 @@
 #include "sequencer/administration.h"
 
+#include <algorithm>
+
+#include "layers/check_format.h"
+
 namespace varve {
 
 Administration::Outcome Administration::Run(const Commit& /*commit*/, ClusterTime /*now*/) {
@@ -41,7 +45,15 @@ Result<Receipt> Administration::Change(const RemovePin& command, ClusterTime now
   return Receipt{now.ts};
 }
 
+Result<Receipt> Administration::Change(const MoveCursor& command, ClusterTime now) {
+  RETURN_IF_ERROR(Apply(command, now, state_));
+  return Receipt{now.ts};
+}
+
 Result<Receipt> Administration::Change(const Configure& command, ClusterTime now) {
+  if (std::ranges::count(command.changes, kCursorRetentionSetting, &SetSetting::name) > 0) {
+    RETURN_IF_ERROR(RequireFormat4(state_.format, kCursorRetentionSetting));
+  }
   ASSIGN_OR_RETURN(state_.settings, Changed(state_.settings, command));
   return Receipt{now.ts};
 }

@@ -10,8 +10,8 @@
 
 namespace varve {
 
-// Decides the commands that are not commits: those of pins, settings, the format, checkpoints and
-// the lead. It does no I/O and reads no clock.
+// Decides the commands that are not commits: those of pins, cursors, settings, the format,
+// checkpoints and the lead. It does no I/O and reads no clock.
 class Administration {
  public:
   struct Outcome {
@@ -45,6 +45,7 @@ class Administration {
   Result<Receipt> Change(const AddPin& command, ClusterTime now);
   Result<Receipt> Change(const RenewPin& command, ClusterTime now);
   Result<Receipt> Change(const RemovePin& command, ClusterTime now);
+  Result<Receipt> Change(const MoveCursor& command, ClusterTime now);
   Result<Receipt> Change(const Configure& command, ClusterTime now);
   Result<Receipt> Change(const RaiseFormat& command, ClusterTime now);
 

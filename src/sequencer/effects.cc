@@ -39,9 +39,15 @@ Status Effects::Add(Op& op, const KeyState& key) {
       break;
     }
     case OpKind::kIncrement: {
-      ASSIGN_OR_RETURN(const int64_t sum, Incremented(key.present, key.number(), op.delta));
-      sum_ = sum;
-      op.value = Bytes(std::to_string(sum));
+      const Result<int64_t> sum = Incremented(key.present, key.number(), op.delta);
+      if (!MayFailAlone(op)) {
+        ASSIGN_OR_RETURN(sum_, sum);
+      } else if (!sum.ok()) {
+        REACHED("judge.increment_skipped");
+        if (key.number()) changed_ |= OverflowMask(op);
+        break;
+      }
+      op.value = Bytes(std::to_string(*sum));
       [[fallthrough]];
     }
     case OpKind::kPut:

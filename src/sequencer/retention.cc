@@ -5,6 +5,7 @@
 
 #include "base/hooks.h"
 #include "base/limits.h"
+#include "layers/check_format.h"
 #include "layers/view.h"
 
 namespace varve {
@@ -87,6 +88,30 @@ Status Apply(const RemovePin& command, ClusterTime /*now*/, ClusterState& state)
   return kOk;
 }
 
+Status Apply(const MoveCursor& command, ClusterTime now, ClusterState& state) {
+  RETURN_IF_ERROR(RequireFormat4(state.format, "a cursor"));
+  RETURN_IF_ERROR(CheckCursorName(command.name));
+  std::vector<FeedCursor>& cursors = state.cursors;
+  const auto place = std::ranges::lower_bound(cursors, command.name, {}, &FeedCursor::name);
+  const bool exists = place != cursors.end() && place->name == command.name;
+  if (!command.ts) {
+    if (exists) cursors.erase(place);
+    return kOk;
+  }
+  RETURN_IF_ERROR(CheckRetained(*command.ts, state));
+  if (*command.ts > now.ts + kMaxFuture) return TooNew(*command.ts, now.ts);
+  if (exists) {
+    place->ts = *command.ts;
+  } else if (cursors.size() < kMaxCursors) {
+    cursors.insert(place, {command.name, *command.ts});
+  } else {
+    return MakeError(ErrorCode::kInvalid,
+                     "the cluster already has {} cursors, which is the limit. CURSOR DEL one",
+                     kMaxCursors);
+  }
+  return kOk;
+}
+
 void BeginReign(Reign reign, Timestamp now, ClusterState& state) {
   std::vector<Reign>& reigns = state.reigns;
   if (reigns.size() == kReignsRemembered) reigns.erase(reigns.begin());
@@ -113,8 +138,10 @@ void AdvanceHorizons(ClusterTime now, ClusterState& state) {
   DropExpired(now, state);
   const Duration kept = WithStandstills(state.settings.retention, now, state);
   const Duration tokens_kept = WithStandstills(kTokenLifetime, now, state);
+  const Duration cursors_kept =
+      state.cursors.empty() ? 0s : WithStandstills(state.settings.cursor_retention, now, state);
   std::erase_if(state.standstills, [&](TimeSpan old) {
-    return old.until <= now.steady() - std::max(kept, tokens_kept);
+    return old.until <= now.steady() - std::max({kept, tokens_kept, cursors_kept});
   });
   // What an age leaves out is kept for as much longer.
   Timestamp horizon = state.timeline.Outlived(kept, now);
@@ -125,9 +152,23 @@ void AdvanceHorizons(ClusterTime now, ClusterState& state) {
   for (const Pin& pin : state.pins) {
     if (!PLANTED_BUG("pin_ignored")) horizon = std::min(horizon, pin.ts);
   }
+  // One that has fallen behind stays, so that its consumer is told TOOOLD and skips nothing
+  // unawares.
+  for (const FeedCursor& cursor : state.cursors) {
+    if (cursor.ts >= horizon || !CheckRetained(cursor.ts, state).ok()) continue;
+    if (cursor.ts < state.timeline.Outlived(cursors_kept, now)) {
+      REACHED("cursors.left_behind");
+    } else if (!PLANTED_BUG("feed_cursor_ignored")) {
+      horizon = cursor.ts;
+    }
+  }
   horizon = std::max(state.horizon, horizon);  // An upgrade can leave it in the lost span.
   if (state.lost_history.Contains(horizon)) horizon = std::min(state.lost_history.until, now.ts);
+  for (const TimeSpan& lost : state.lost_tails) {
+    if (lost.Contains(horizon)) horizon = std::min(lost.until, now.ts);
+  }
   state.horizon = std::max(state.horizon, horizon);
+  std::erase_if(state.lost_tails, [&](TimeSpan lost) { return lost.until <= state.horizon; });
   state.token_horizon = std::max(state.token_horizon, state.timeline.Outlived(tokens_kept, now));
   state.timeline.Forget(std::min(state.horizon, state.token_horizon));
   state.calendar.Forget(state.horizon);

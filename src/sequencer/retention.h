@@ -1,5 +1,5 @@
-// The rules that move pins and horizons. They change the state that the leader has sequenced, so
-// they take effect in log order (V5).
+// The rules that move pins, cursors and horizons. They change the state that the leader has
+// sequenced, so they take effect in log order (V5).
 #pragma once
 
 #include "layers/cluster_state.h"
@@ -11,6 +11,7 @@ namespace varve {
 Status Apply(const AddPin& command, ClusterTime now, ClusterState& state);
 Status Apply(const RenewPin& command, ClusterTime now, ClusterState& state);
 Status Apply(const RemovePin& command, ClusterTime now, ClusterState& state);
+Status Apply(const MoveCursor& command, ClusterTime now, ClusterState& state);
 
 // Notes a new leader. A restored cluster's first one ends the history that it lacks.
 void BeginReign(Reign reign, Timestamp now, ClusterState& state);
@@ -31,7 +32,7 @@ class StandstillWatch {
   bool ran_a_batch_ = false;
 };
 
-// Drops expired pins, and moves the horizons as far as retention and pins allow.
+// Drops expired pins, and moves the horizons as far as retention, pins and cursors allow.
 void AdvanceHorizons(ClusterTime now, ClusterState& state);
 
 }  // namespace varve

@@ -14,6 +14,8 @@ struct InfoField {
   std::variant<std::string, int64_t, double> value;
   std::string_view help;
   bool cumulative = false;  // It only rises while the process lives.
+  // If set, the field is about that cursor. Only /metrics has it, with this as a label.
+  std::string cursor;
 };
 
 }  // namespace varve

@@ -65,7 +65,7 @@ void AddProcess(const Service& service, std::vector<InfoField>& fields) {
 
   Section clients(fields, "Clients");
   clients.Add("connected_clients", service.connections.load(), "Open client connections");
-  clients.Add("blocked_clients", 0, "No command blocks");
+  clients.Add("blocked_clients", service.blocked.load(), "Connections that wait in CHANGES BLOCK");
   clients.Add("maxclients", service.options.max_connections, "The limit on client connections");
 
   Section memory(fields, "Memory");
@@ -139,6 +139,21 @@ void AddPins(const View& view, Section& varve) {
   }
   varve.Add("varve_pins", live, "Live pins");
   varve.Add("varve_oldest_pin_ts", oldest.value, "The oldest pinned timestamp, or 0");
+}
+
+void AddCursors(const View& view, std::vector<InfoField>& fields) {
+  Section varve(fields, "Varve");
+  Duration most{};
+  for (const FeedCursor& cursor : view.state->cursors) {
+    const Duration lag = std::max(view.applied_ts() - cursor.ts, Duration{});
+    most = std::max(most, lag);
+    varve.Add("varve_cursor_lag_ms", lag / 1ms, "How far a cursor is behind what is applied here");
+    fields.back().cursor = cursor.name;
+  }
+  varve.Add("varve_cursors", view.state->cursors.size(), "Cursors of the change feed");
+  varve.Add("varve_oldest_cursor_lag_ms", most / 1ms, "The most that a cursor is behind, or 0");
+  varve.Add("varve_change_list_bytes", view.change_lists->bytes(),
+            "Memory held for feeds that are behind the checkpoint");
 }
 
 void AddBudget(const Allowance& allowance, Section& varve) {
@@ -234,6 +249,7 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
             "The store's folders in which this node's writes keep failing");
   AddBudget(node.allowance(), varve);
   AddPins(*view, varve);
+  AddCursors(*view, fields);
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ struct Service {
   const uint16_t port;
   const std::chrono::steady_clock::time_point started = std::chrono::steady_clock::now();
   std::atomic<size_t> connections = 0;
+  std::atomic<size_t> blocked = 0;  // Of those.
   std::atomic<int64_t> last_client_id = 0;
   ScanTable scans{kMaxScanCursors, node.self().name};
   MemoryBudget memory{options.buffer_bytes};

@@ -113,6 +113,8 @@ Task<Status> Read::Fetch(Refusal refusal, Executor& scans) {
     CO_ASSIGN_OR_RETURN(other, co_await page_job_->Run(scans, *room_));
   } else if (range != nullptr) {
     CO_ASSIGN_OR_RETURN(other, co_await snapshot().Range(*range));
+  } else if (const auto* changes = std::get_if<ChangeQuery>(&query)) {
+    CO_ASSIGN_OR_RETURN(other, co_await snapshot().Changes(*changes));
   } else {
     CO_ASSIGN_OR_RETURN(other,
                         co_await snapshot().History(keys[0], std::get<OfHistory>(query).limit));

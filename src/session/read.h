@@ -41,7 +41,7 @@ class Read : public boost::intrusive::list_base_hook<> {
 
   // What it asks. The keys' bytes must outlive it.
   When when;
-  std::variant<OfKeys, RangeQuery, OfHistory, OfView> query;
+  std::variant<OfKeys, RangeQuery, OfHistory, OfView, ChangeQuery> query;
   std::vector<std::string_view> keys;
   // The cluster's clock as it arrived, if its reply tells how long a key has left.
   Timestamp clock;
@@ -49,7 +49,7 @@ class Read : public boost::intrusive::list_base_hook<> {
   // What it found. One that has failed before it joins a pipeline only keeps its place there.
   Status status = kOk;
   Entries found;  // Every kind of read has the timestamp.
-  std::variant<Done, Page, std::vector<HistoryEntry>, ViewPtr> other;
+  std::variant<Done, Page, std::vector<HistoryEntry>, ViewPtr, ChangePage> other;
   Instant opened_at;   // When it last found its timestamp, if it has.
   size_t charged = 0;  // The memory that its last try was charged for.
 

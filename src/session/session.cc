@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include <absl/functional/function_ref.h>
 #include <xxhash.h>
 
 #include "base/codec.h"
@@ -15,18 +14,6 @@ constexpr Duration kCheckpointPatience = 10min;
 constexpr Duration kHandoverPatience = 15s;
 constexpr Duration kRetestInterval = 50ms;
 
-// Waits until a View passes `test`, or until about `deadline`. Each new View is tested, and the
-// same one again as time passes.
-Task<> WaitForView(Gateway& gateway, absl::FunctionRef<bool(const View&, Instant now)> test,
-                   Instant deadline) {
-  ViewCell& views = gateway.shared().views;
-  while (Now() < deadline) {
-    const uint64_t seen = views.version();
-    if (const ViewPtr view = gateway.TakeView(); test(*view, Now())) break;
-    co_await views.Changed(seen).OrAt(Now() + kRetestInterval, {});
-  }
-}
-
 // A new leader refuses until it has heard from the nodes that the command concerns.
 Task<Result<Receipt>> AskSettledLeader(WritePipeline& writes, Command command) {
   const Instant deadline = Now() + kRequestTimeout;
@@ -37,6 +24,16 @@ Task<Result<Receipt>> AskSettledLeader(WritePipeline& writes, Command command) {
 }
 
 }  // namespace
+
+Task<> Session::WaitForView(absl::FunctionRef<bool(const View&, Instant now)> test,
+                            Instant deadline) {
+  ViewCell& views = gateway_.shared().views;
+  while (Now() < deadline) {
+    const uint64_t seen = views.version();
+    if (const ViewPtr view = gateway_.TakeView(); test(*view, Now())) break;
+    co_await views.Changed(seen).OrAt(Now() + kRetestInterval, {});
+  }
+}
 
 Task<Result<Timestamp>> Session::Resolve(When when) {
   CO_ASSIGN_OR_RETURN(const Entries found, co_await Get(when, {}));
@@ -60,10 +57,10 @@ Task<Result<Page>> Session::Range(When when, RangeQuery query) {
   co_return std::get<Page>(std::move(read.other));
 }
 
-Task<Result<ViewPtr>> Session::LatestView() {
+Task<Result<ViewPtr>> Session::LatestView(Instant asked) {
   Read read;
   read.query = Read::OfView{};
-  CO_RETURN_IF_ERROR(co_await reads_.RunAlone(read, arrival()));
+  CO_RETURN_IF_ERROR(co_await reads_.RunAlone(read, asked));
   co_return std::get<ViewPtr>(std::move(read.other));
 }
 
@@ -96,7 +93,7 @@ Task<Result<Digest>> Session::Hash(When when, KeyRange range) {
 }
 
 Task<Result<std::vector<PinStatus>>> Session::Pins() {
-  CO_ASSIGN_OR_RETURN(const ViewPtr view, co_await LatestView());
+  CO_ASSIGN_OR_RETURN(const ViewPtr view, co_await LatestView(arrival()));
   const Timestamp now = view->EstimateTime(Now()).steady();
   std::vector<PinStatus> pins;
   for (const Pin& pin : view->state->pins) {
@@ -108,7 +105,7 @@ Task<Result<std::vector<PinStatus>>> Session::Pins() {
 }
 
 Task<Result<Settings>> Session::GetSettings() {
-  CO_ASSIGN_OR_RETURN(const ViewPtr view, co_await LatestView());
+  CO_ASSIGN_OR_RETURN(const ViewPtr view, co_await LatestView(arrival()));
   co_return view->state->settings;
 }
 
@@ -124,7 +121,7 @@ Task<Result<CheckpointId>> Session::Checkpoint() {
     return std::min(view.Lag(now), Elapsed(decided_at, now)) > 2 * kMaxLag;
   };
   co_await WaitForView(
-      gateway_, [&](const View& view, Instant now) { return covered(view) || cut_off(view, now); },
+      [&](const View& view, Instant now) { return covered(view) || cut_off(view, now); },
       Now() + kCheckpointPatience);
   const ViewPtr view = gateway_.TakeView();
   if (covered(*view)) co_return view->checkpoint->id();
@@ -148,7 +145,7 @@ Task<Status> Session::StepDown(std::string successor, Deadline deadline) {
   const auto succeeded = [&receipt](const View& view, Instant /*now*/ = {}) {
     return view.leadership->epoch.number > receipt.number && view.leader_has_written;
   };
-  co_await WaitForView(gateway_, succeeded, Now() + kHandoverPatience);
+  co_await WaitForView(succeeded, Now() + kHandoverPatience);
   const ViewPtr view = gateway_.TakeView();
   // Any other error would say that nothing has happened, and invite the client to try again.
   if (!succeeded(*view)) {

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
+
+#include <absl/functional/function_ref.h>
 
 #include "base/task.h"
 #include "log/receipt.h"
@@ -27,8 +30,8 @@ struct PinStatus {
 // One client connection's requests, which take effect in the order of the calls. Writes and reads
 // may overlap: Submit and Begin return at once. Any other call needs reads() to be empty, must
 // finish before the next, and waits for the writes before it unless it reads at a given timestamp.
-// Each is answered within kRequestTimeout of its turn, except Hash, Checkpoint, StepDown and the
-// transfer of large values. Errors are those that clients see.
+// Each is answered within kRequestTimeout of its turn, except Hash, Changes, Checkpoint, StepDown
+// and the transfer of large values. Errors are those that clients see.
 //
 // Use it on its gateway's thread. Cancel its tasks and pop its reads before destroying it. Writes
 // already sent to the leader may still commit.
@@ -71,15 +74,23 @@ class Session {
   Task<Result<Page>> Range(When when, RangeQuery query);
   // Hashes the keys, values and versions in the range. Each page waits for room by itself.
   Task<Result<Digest>> Hash(When when, KeyRange range);
+  // The next page of the change feed. It waits for room by itself, and up to `block` for a change,
+  // unless `must_answer` ends that sooner. An empty page is as fresh as a LATEST read.
+  Task<Result<ChangePage>> Changes(When since, ChangeQuery query, Duration block = {},
+                                   std::function<bool()> must_answer = {});
+  Task<Result<std::vector<FeedCursor>>> Cursors();
+  // As the function of that name, for the cluster's newest format.
+  Task<Status> RequireFormat4(std::string_view feature);
   Task<Result<std::vector<PinStatus>>> Pins();
   Task<Result<Settings>> GetSettings();
 
   // Validates the command, and has the leader judge it. A caller that may answer its client
   // without the verdict says when. Needs reads().LetsWriteGo().
   Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max(),
-                                 Instant* prepared_at = nullptr) {
+                                 Instant* prepared_at = nullptr,
+                                 std::shared_ptr<WrittenNumbers> numbers = {}) {
     reads_.Overtake();
-    return writes_.Submit(std::move(command), awaited_until, prepared_at);
+    return writes_.Submit(std::move(command), awaited_until, prepared_at, std::move(numbers));
   }
   // The client has given up, so no command may go to a leader that is not on its way already.
   // Destroying the session does the same.
@@ -107,7 +118,14 @@ class Session {
 
  private:
   Instant arrival() const { return arrived_ ? *arrived_ : Now(); }
-  Task<Result<ViewPtr>> LatestView();
+  // It has every write that was acknowledged before `asked`.
+  Task<Result<ViewPtr>> LatestView(Instant asked);
+  // Waits until a View passes `test`, or until about `deadline`. Each new View is tested, and the
+  // same one again as time passes.
+  Task<> WaitForView(absl::FunctionRef<bool(const View&, Instant now)> test, Instant deadline);
+  Task<Result<ChangePage>> ReadChanges(When since, ChangeQuery query);
+  // Until the page is full, or has all that this node has applied. It fails only if it has none.
+  Task<Status> AddChanges(When since, const ChangeQuery& query, ChangePage& page);
 
   Gateway& gateway_;
   ReadBudget::Reservation reservation_;

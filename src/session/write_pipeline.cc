@@ -30,6 +30,14 @@ bool KnowsStoreIsFull(const View& view) {
   return view.state->store_full && view.Lag(Now()) < kMaxLag;
 }
 
+bool KnowsNoRoomFor(const Commit& commit, const View& view) {
+  return KnowsStoreIsFull(view) && WritesValues(commit);
+}
+
+bool MustCopyValues(const Proposal& proposal, const Status& prepared, bool no_room) {
+  return prepared.ok() && !no_room && BytesToCopy(proposal) > 0;
+}
+
 // A write that found no room may have committed before.
 bool WantsEvidence(const Commit& commit, const Status& prepared) {
   if (prepared.ok()) return NeedsEvidence(commit);
@@ -70,7 +78,8 @@ Task<> AwaitLeader(Gateway& gateway, Instant deadline) {
 }  // namespace
 
 Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_until,
-                                              Instant* prepared_at) {
+                                              Instant* prepared_at,
+                                              std::shared_ptr<WrittenNumbers> numbers) {
   if (const Status valid = Validate(command); !valid.ok()) {
     return Future<Result<Receipt>>::Ready(valid.error());
   }
@@ -79,7 +88,7 @@ Future<Result<Receipt>> WritePipeline::Submit(Command command, Instant awaited_u
     const Status allowed = CheckFormatAllows(*commit, gateway_.TakeView()->state->format);
     if (!allowed.ok()) return Future<Result<Receipt>>::Ready(allowed.error());
   }
-  return Start(tasks_, Write(std::move(command), awaited_until, prepared_at));
+  return Start(tasks_, Write(std::move(command), awaited_until, prepared_at, std::move(numbers)));
 }
 
 void WritePipeline::YieldToNewerWrites() {
@@ -98,7 +107,8 @@ Task<> WritePipeline::Drain() {
 }
 
 Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_until,
-                                           Instant* prepared_at) {
+                                           Instant* prepared_at,
+                                           std::shared_ptr<WrittenNumbers> numbers) {
   const Instant now = Now();
   const uint64_t number = ++taken_;
   const bool is_commit = std::holds_alternative<Commit>(command);
@@ -110,7 +120,8 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
   NodeShared& node = gateway_.shared();
   Submission submission{.proposal = {.session = session_, .command = std::move(command)},
                         .arrived = arrived_.value_or(now),
-                        .client_wait = client_wait_};
+                        .client_wait = client_wait_,
+                        .numbers = std::move(numbers)};
   Proposal& proposal = submission.proposal;
   const auto [waited, waited_until] = std::exchange(waited_, {0s, kLongAgo});
   const Duration time_left = kRequestTimeout - (now < waited_until + kAtOnce ? waited : 0s);
@@ -136,7 +147,7 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
         commit->ops, [&](const Op& op) { return op.value.size() >= threshold; });
     // In a full store, refuse the write here: an upload, or the leader's refusal in the log, would
     // take room.
-    const bool no_room = KnowsStoreIsFull(*gateway_.TakeView()) && WritesValues(*commit);
+    const bool no_room = KnowsNoRoomFor(*commit, *gateway_.TakeView());
     if (uploads && !no_room) {
       prepared = co_await Upload(submission, threshold, turn, ticket);
       PAUSE_POINT("write.uploaded");
@@ -149,8 +160,8 @@ Task<Result<Receipt>> WritePipeline::Write(Command command, Instant awaited_unti
       if (evidence.ok()) proposal.evidence = *std::move(evidence);
       PAUSE_POINT("write.observed");
     }
-    if (const uint64_t bytes = BytesToCopy(proposal); bytes > 0 && prepared.ok() && !no_room) {
-      prepared = co_await UploadCopies(submission, bytes, turn, ticket);
+    if (MustCopyValues(proposal, prepared, no_room)) {
+      prepared = co_await UploadCopies(submission, BytesToCopy(proposal), turn, ticket);
     }
     // With a token that is in use, the leader's answer takes no room for values.
     if (no_room && (uploads || !proposal.evidence.token)) prepared = StoreIsFull();
@@ -210,17 +221,19 @@ Task<Status> WritePipeline::UploadCopies(Submission& submission, uint64_t bytes,
   turn.allowed += transfer;
   submission.deadline = turn.latest = std::min(turn.latest + transfer, turn.latest_possible);
   last_deadline_ = std::max(last_deadline_, turn.latest);
-  const auto copy = [&]() -> Task<Status> {
-    Proposal& proposal = submission.proposal;
-    co_await CopyValues(gateway_.TakeView(), proposal);
-    const size_t threshold = SeparationThreshold(proposal, gateway_.shared());
-    co_return co_await Upload(submission, threshold, turn, ticket);
-  };
+  const auto copy = [&] { return FetchAndUpload(submission, turn, ticket); };
   const Status copied =
       co_await Within([&turn] { return std::min(turn.Deadline(), turn.awaited_until); },
                       lookups_.RunInRoom(ReadBudget::kCopies * bytes, copy));
   // An upload would blame itself for time that the lookup and the fetch may have used up.
   co_return copied.Is(ErrorCode::kUnavailable) ? CouldNotCopy() : copied;
+}
+
+Task<Status> WritePipeline::FetchAndUpload(Submission& submission, const Turn& turn,
+                                           std::optional<OpenTickets::Hold>& ticket) {
+  co_await CopyValues(gateway_.TakeView(), submission.proposal);
+  const size_t threshold = SeparationThreshold(submission.proposal, gateway_.shared());
+  co_return co_await Upload(submission, threshold, turn, ticket);
 }
 
 Task<Status> WritePipeline::Separate(Proposal& proposal, size_t threshold, Instant start_by) {

@@ -39,9 +39,11 @@ class WritePipeline {
   // Says that every command that will be submitted before the next such call has now reached this
   // process.
   void MarkArrival(Instant now) { arrived_ = now; }
-  // `prepared_at`, if given, is set when its uploads and lookups are over.
+  // `prepared_at`, if given, is set when its uploads and lookups are over. `numbers` is filled by
+  // the time of a receipt, unless the commit's token had been used.
   Future<Result<Receipt>> Submit(Command command, Instant awaited_until = Instant::max(),
-                                 Instant* prepared_at = nullptr);
+                                 Instant* prepared_at = nullptr,
+                                 std::shared_ptr<WrittenNumbers> numbers = {});
 
   void Abandon() { client_wait_->gave_up = true; }
   void AbandonIfLeaderIsLost() { client_wait_->closed_at = Now(); }
@@ -92,13 +94,16 @@ class WritePipeline {
     std::optional<Submission> submission;  // Unset if preparing it failed.
   };
 
-  Task<Result<Receipt>> Write(Command command, Instant awaited_until, Instant* prepared_at);
+  Task<Result<Receipt>> Write(Command command, Instant awaited_until, Instant* prepared_at,
+                              std::shared_ptr<WrittenNumbers> numbers);
   // Takes the ticket, and moves the commit's values of `threshold` bytes or more to blobs.
   Task<Status> Upload(Submission& submission, size_t threshold, const Turn& turn,
                       std::optional<OpenTickets::Hold>& ticket);
   // Uploads again the large values whose expiries the commit changes, which come to `bytes`.
   Task<Status> UploadCopies(Submission& submission, uint64_t bytes, Turn& turn,
                             std::optional<OpenTickets::Hold>& ticket);
+  Task<Status> FetchAndUpload(Submission& submission, const Turn& turn,
+                              std::optional<OpenTickets::Hold>& ticket);
   Task<Status> Separate(Proposal& proposal, size_t threshold, Instant start_by);
   bool Yields(uint64_t place) const { return yields_after_ && place > let_go_before_yielding_; }
   void NoteVerdict(uint64_t place, const Result<Receipt>& verdict);

@@ -28,6 +28,8 @@ BACKLOG = 40
 UNREAD = f"unread-{ASIDE}"
 # In the name of a connection whose keys expire.
 LESSEE = f"lessee-{ASIDE}"
+# In the name of a connection that follows the change feed.
+CONSUMER = f"consumer-{ASIDE}"
 # Roots whose numbers are this far apart, starting with the first, are never deleted.
 MILESTONE_EVERY = 256
 # The process that stages the faults, and the node that it starts while the store is down.

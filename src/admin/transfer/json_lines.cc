@@ -27,6 +27,12 @@ void AppendField(std::string& out, std::string_view name, std::string_view bytes
   out.append(absl::Base64Escape({bytes.data(), bytes.size()})).append("\"");
 }
 
+void AppendFieldOrNull(std::string& out, std::string_view name,
+                       std::optional<std::string_view> bytes) {
+  out += ',';
+  bytes ? AppendField(out, name, *bytes) : void(out.append("\"").append(name).append("\":null"));
+}
+
 // Takes one flat object, and stops the reader at the first thing that does not belong in a row.
 class RowHandler : public rapidjson::BaseReaderHandler<rapidjson::UTF8<>, RowHandler> {
  public:
@@ -101,6 +107,15 @@ void AppendJsonLine(std::string& out, const client::Row& row, bool keys_only) {
   }
   if (row.expires_ts != Timestamp{}) out += fmt::format(R"(,"{}":{})", kExpires, row.expires_ts);
   out.append(kVersionLabel).append(fmt::format_int(row.version.value).c_str()).append("}\n");
+}
+
+void AppendJsonChange(std::string& out, const client::Change& change, bool with_old) {
+  out += '{';
+  AppendField(out, "key", change.key);
+  AppendFieldOrNull(out, "value", change.value);
+  out.append(kVersionLabel).append(fmt::format_int(change.version.value).c_str());
+  if (with_old) AppendFieldOrNull(out, "old", change.old);
+  out += "}\n";
 }
 
 Status JsonLinesParser::Parse(std::string_view text, uint64_t line, FileRows& rows) {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "admin/transfer/row_parser.h"
+#include "client/changes.h"
 #include "client/scan.h"
 
 namespace varve::transfer {
@@ -16,6 +17,8 @@ inline constexpr std::string_view kFirstRowMark = " ";
 inline constexpr std::string_view kLastRowMark = "  ";
 
 void AppendJsonLine(std::string& out, const client::Row& row, bool keys_only);
+// A delete has the value null, and so has "old" if the key was absent.
+void AppendJsonChange(std::string& out, const client::Change& change, bool with_old);
 
 // Skips blank lines, and ignores versions. Any other field is an error, so none is lost unseen.
 class JsonLinesParser final : public RowParser {

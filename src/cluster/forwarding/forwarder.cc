@@ -21,6 +21,16 @@ Error Unknown(std::string_view why) {
 // A leader with deputies outlasts that, and could only pile up refusals that it cannot log.
 bool LeaderHasStalled(const View& view) { return view.panel && view.LogHasStalled(Now()); }
 
+WrittenNumbers NumbersIn(const Verdict& verdict) {
+  WrittenNumbers numbers;
+  for (const Mutation& mutation : verdict.mutations) {
+    const RowView row = mutation.At(verdict.receipt.ts);
+    if (mutation.space != Space::kRows || IsPointer(row.kind)) continue;
+    if (const auto number = ParseInteger(row.body())) numbers.emplace(row.key, *number);
+  }
+  return numbers;
+}
+
 }  // namespace
 
 Error NoLeaderInTime() {
@@ -113,6 +123,8 @@ void Forwarder::OnVerdicts(const std::vector<Verdict>& verdicts, Slot slot) {
     const std::optional<Error>& refusal = verdict.refusal;
     gate_.OnJudged(pending->second.entry, refusal ? closed : verdict.receipt.ts,
                    refusal && refusal->code == ErrorCode::kOverloaded, slot, now);
+    if (const auto& numbers = pending->second.entry.submission.numbers)
+      *numbers = NumbersIn(verdict);
     Answer(pending, refusal ? Result<Receipt>(*refusal) : verdict.receipt);
   }
   gate_.OnRecordApplied();

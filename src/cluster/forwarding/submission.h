@@ -50,6 +50,8 @@ struct Submission {
   // It may be refused early while the cluster is overloaded. See PipelineDepth.
   bool surplus = false;
   Promise<Result<Receipt>> answer;
+  // If set, it is filled from the verdict before a receipt is given.
+  std::shared_ptr<WrittenNumbers> numbers;
 };
 
 }  // namespace varve

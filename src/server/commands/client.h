@@ -74,6 +74,7 @@ struct Client {
   bool read_only = false;
   bool wants_other_database = false;  // Some clients go on after a refused SELECT.
   bool quitting = false;
+  bool closing = false;  // The client has closed, or the node is stopping, so nothing may block.
   bool may_be_gone = false;  // Its writes wait, in case its close is on the way.
   bool out_of_time = false;  // The node is about to exit, and might not answer a write.
   std::optional<Multi> multi;

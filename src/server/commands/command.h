@@ -67,6 +67,7 @@ enum CommandFlag : uint16_t {
   kKeyless = 1 << 6,         // It shows no key, and affects nothing of another user's.
   kChecksPrefixes = 1 << 7,  // Its handler checks all that it shows or affects, with User's checks.
   kBeforeLogin = 1 << 8,     // It needs no password, and may carry one.
+  kBlocks = 1 << 9,          // Its client chooses its wait, so it is never logged as slow.
 };
 
 // Which arguments are keys, as Redis's COMMAND tells it. A `last` of -1 is the last argument.
@@ -110,6 +111,7 @@ struct CommandSpec {
 std::span<const CommandSpec> ReadCommands();
 std::span<const CommandSpec> WriteCommands();
 std::span<const CommandSpec> AdminCommands();
+std::span<const CommandSpec> FeedCommands();
 std::span<const CommandSpec> PlainReadCommands();
 std::span<const CommandSpec> PlainWriteCommands();
 std::span<const CommandSpec> LifetimeCommands();

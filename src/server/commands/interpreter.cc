@@ -301,7 +301,7 @@ bool Interpreter::TryBlindExec(const CommandSpec& spec, const Request& request) 
   const size_t bytes = client_.transaction_bytes();
   client_.multi.reset();
   client_.watches = {};
-  AddWrite(spec, request, std::move(exec->commit), std::move(exec->count_bits), bytes);
+  AddWrite(spec, request, std::move(exec->commit), std::move(exec->replies), bytes);
   return true;
 }
 
@@ -310,16 +310,20 @@ void Interpreter::AnswerSteps(size_t count) {
 }
 
 Interpreter::WriteInFlight::WriteInFlight(Session& session, Result<Commit> commit,
-                                          const Begun& began)
+                                          const Begun& began,
+                                          std::shared_ptr<WrittenNumbers> numbers)
     : begun(began),
-      verdict(commit.ok() ? session.Submit(*std::move(commit), Instant::max(), &begun.midpoint)
+      verdict(commit.ok() ? session.Submit(*std::move(commit), Instant::max(), &begun.midpoint,
+                                           std::move(numbers))
                           : Future<Result<Receipt>>::Ready(commit.error())) {}
 
 void Interpreter::AddWrite(const CommandSpec& spec, const Request& request, Result<Commit> commit,
                            AnyAnswer answer, size_t bytes) {
   const size_t op_bytes = commit.ok() ? commit->ops.size() * sizeof(Op) : 0;
-  WriteInFlight& write = writes_.emplace_back(
-      client_.session, std::move(commit), Begun{&spec, client_.last_input, RequestKind::kWrite});
+  const auto* replies = std::get_if<BlindReplies>(&answer);
+  WriteInFlight& write = writes_.emplace_back(client_.session, std::move(commit),
+                                              Begun{&spec, client_.last_input, RequestKind::kWrite},
+                                              replies != nullptr ? replies->sums : nullptr);
   write.answer = std::move(answer);
   write.excerpt = Excerpt(request);
   write.bytes = bytes + op_bytes + write.excerpt.bytes() + kWriteOverheadBytes;
@@ -338,8 +342,8 @@ Task<> Interpreter::AwaitWrite() {
 
 void Interpreter::AnswerWrite(const Result<Receipt>& verdict) {
   const auto& answer = writes_.front().answer;
-  if (const auto* count_bits = std::get_if<BlindExec::CountBits>(&answer)) {
-    TellBlindExec(*count_bits, verdict, client_.reply);
+  if (const auto* replies = std::get_if<BlindReplies>(&answer)) {
+    TellBlindExec(*replies, verdict, client_.reply);
   } else {
     Tell(std::get<Answer>(answer), verdict, client_.reply);
   }

@@ -54,10 +54,11 @@ class Interpreter {
   bool AnswerTurnedAway();
 
  private:
-  using AnyAnswer = std::variant<Answer, BlindExec::CountBits>;
+  using AnyAnswer = std::variant<Answer, BlindReplies>;
 
   struct WriteInFlight {
-    WriteInFlight(Session& session, Result<Commit> commit, const Begun& began);
+    WriteInFlight(Session& session, Result<Commit> commit, const Begun& began,
+                  std::shared_ptr<WrittenNumbers> numbers);
 
     Begun begun;
     Future<Result<Receipt>> verdict;

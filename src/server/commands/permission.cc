@@ -16,6 +16,7 @@ struct QueryCheck {
   Status operator()(const Read::OfKeys& /*query*/) const { return kOk; }
   Status operator()(const Read::OfHistory& /*query*/) const { return kOk; }
   Status operator()(const RangeQuery& query) const { return user.CheckRange(query.range); }
+  Status operator()(const ChangeQuery& query) const { return user.CheckRange(query.range); }
   Status operator()(const Read::OfView& /*query*/) const { return user.CheckRange({}); }
 
   const User& user;

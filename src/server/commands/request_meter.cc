@@ -43,7 +43,7 @@ void RequestMeter::CountCall(const Begun& begun, const Request* request) {
   service.stats.AddCall(&begun.spec->name, begun.kind, took, client_.reply.TakeErrors());
   client_.last_command = begun.spec->name;
   if (request == nullptr) return;
-  if (service.slow_log.IsSlow(took)) LogSlow(begun, *request, now);
+  if (service.slow_log.IsSlow(took) && !begun.spec->Has(kBlocks)) LogSlow(begun, *request, now);
   last_reply_ = now;
 }
 

@@ -71,7 +71,7 @@ void Connection::HeedGuard() {
 }
 
 void Connection::Drain() {
-  draining_ = true;
+  draining_ = interpreter_.client().closing = true;
   NoteIfSocketDrained();
   Pump();
 }
@@ -182,6 +182,7 @@ void Connection::OnHangUp(Duration quiet) {
                                     .just_resumed = worker_.pauses().JustResumed(),
                                     .requests_unread = input_.empty() && stream_.UnreadBytes() > 0};
   guard_.OnClose(Now(), close);
+  interpreter_.client().closing = true;
   if (guard_.may_have_given_up()) {
     Session& session = interpreter_.client().session;
     session.AbandonIfLeaderIsLost();
@@ -206,7 +207,7 @@ void Connection::OnDrained() {
 }
 
 bool Connection::OnEndOfInput() {
-  input_ended_ = true;
+  input_ended_ = interpreter_.client().closing = true;
   if (finished_) stream_.Close();
   Pump();
   return true;

@@ -1,6 +1,7 @@
 #include "server/http/metrics.h"
 
 #include <array>
+#include <utility>
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
@@ -37,10 +38,12 @@ std::string Histograms(std::string_view name, std::string_view help, std::string
   return out;
 }
 
-std::string Sample(const std::string& text) {
-  return fmt::format("{{value=\"{}\"}} 1",
+std::string Label(std::string_view name, const std::string& text) {
+  return fmt::format("{{{}=\"{}\"}}", name,
                      absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
 }
+
+std::string Sample(const std::string& text) { return Label("value", text) + " 1"; }
 
 std::string Sample(auto number) { return fmt::format(" {}", number); }
 
@@ -48,13 +51,17 @@ std::string Sample(auto number) { return fmt::format(" {}", number); }
 
 std::string FormatMetrics(std::span<const InfoField> fields) {
   std::string out;
+  std::string_view last_name;
   for (const InfoField& field : fields) {
     const bool own = field.name.starts_with("varve_");
     // Such as "role:master", which is there only because Redis clients look for it.
     if (!own && std::holds_alternative<std::string>(field.value)) continue;
     const std::string name = own ? field.name : "varve_" + field.name;
-    out += Heading(name, field.cumulative ? "counter" : "gauge", field.help);
-    out += name + std::visit([](const auto& value) { return Sample(value); }, field.value) + "\n";
+    if (std::exchange(last_name, field.name) != field.name) {
+      out += Heading(name, field.cumulative ? "counter" : "gauge", field.help);
+    }
+    out += field.cursor.empty() ? name : name + Label("cursor", field.cursor);
+    out += std::visit([](const auto& value) { return Sample(value); }, field.value) + "\n";
   }
   return out;
 }

@@ -10,10 +10,11 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from audit.record import ASIDE, DIRECTOR, LESSEE, UNREAD, Journal, load_settings
+from audit.record import ASIDE, CONSUMER, DIRECTOR, LESSEE, UNREAD, Journal, load_settings
 from audit.recorder import examples, finale, stalls
 from audit.recorder.client import PATIENT, Client, World
 from audit.recorder.cluster import Cluster
+from audit.recorder.consumers import Consumer
 from audit.recorder.flood import Flood
 from audit.recorder.leases import Lessee
 from audit.recorder.operator import Operator
@@ -72,6 +73,7 @@ def specialists(flood: Flood, world: World) -> list[Client]:
         Dawdler(world, UNREAD, flood),
         *(Lessee(world, f"{LESSEE}{number}", flood) for number in range(3)),
         Sprinter(world, "sprinter", flood),
+        *(Consumer(world, f"{CONSUMER}{number}", flood) for number in range(2)),
         QueueKeeper(world, "queue-keeper", flood, landmarks),
         Ticker(world, "ticker", flood, landmarks),
         *(Surveyor(world, node, flood, landmarks) for node in world.hosts),

@@ -9,6 +9,7 @@ import redis
 import varve
 from harness import fetch, wait_until
 from harness import varve as run
+from rig.resp import frame
 
 USERS = {
     "boss": {"role": "admin", "passwords": ["boss-1"]},
@@ -109,18 +110,21 @@ WITH_KEYS = """
     SETEX {} 999 1; PSETEX {} 999999 1; GETEX {} EX 999; EXPIRE {} 999; PEXPIRE {} 999999; TTL {};
     EXPIREAT {} 4000000000; PEXPIREAT {} 4000000000000; PTTL {}; EXPIRETIME {}; PEXPIRETIME {};
     PERSIST {}; COMMIT PUT app/2 1 EXPIRE {} 999;
-    RANGE LATEST PREFIX {}; RANGE LATEST FROM app/ TO {}; DIGEST LATEST PREFIX {}; SCAN 0 MATCH {}*
+    RANGE LATEST PREFIX {}; RANGE LATEST FROM app/ TO {}; DIGEST LATEST PREFIX {}; SCAN 0 MATCH {}*;
+    CHANGES LATEST PREFIX {}; CHANGES LATEST PREFIX {} BLOCK 1; COMMIT PUT app/2 1 INCRBY {} 1;
+    CURSOR SET {} LATEST; CURSOR GET {}; CURSOR DEL {}
 """
 # Those that take none, and that a user with prefixes may send.
 WITHOUT_KEYS = """
     AUTH; CLIENT ID; COMMAND; CONFIG GET *; DISCARD; ECHO x; EXEC; HELLO; INFO ALL; LOGIN; NODES;
     NOW; PIN LATEST 1; PING; PINS; READONLY; READWRITE; REPIN x 1; SELECT 0; TIME; UNPIN x;
-    UNWATCH; MULTI; RESET; QUIT
+    OWNERS; UNWATCH; MULTI; RESET; QUIT
 """
 FOR_ALL_KEYS = """
     SCAN 0; SCAN 0 MATCH app*; SCAN 0 MATCH */1; RANGE LATEST; RANGE LATEST FROM app/;
     RANGE LATEST TO app/9 REV; DIGEST LATEST; SLOWLOG GET; SCANPOSITION 1;
-    DBSIZE; CHECKPOINT; STEPDOWN; UPGRADE 4
+    DBSIZE; CHECKPOINT; STEPDOWN; UPGRADE 4;
+    CHANGES LATEST; CHANGES LATEST FROM app/
 """
 
 
@@ -324,3 +328,14 @@ def test_the_python_client_and_the_tools_take_a_user(node, tmp_path):
     assert (refused.returncode, "/" in refused.stdout, "NOPERM" in refused.stderr) == (1, 0, 1)
     tool("viewer", "backup", "--to", tmp_path / "backup")
     wait_until(lambda: tool("viewer", "status", check=False).returncode == 0)
+
+
+def test_a_user_has_only_its_own_cursors_and_a_waiting_feed_loses_a_withdrawn_prefix(node, log_in):
+    app, viewer = log_in("app"), log_in("viewer")
+    assert app("CURSOR", "SET", "app/c", "LATEST") == viewer("CURSOR", "SET", "c", "LATEST") == "OK"
+    assert [name for name, _ in app("CURSOR", "LIST")] == [b"app/c"]
+    app.send(frame("CHANGES", node.call("NOW"), "PREFIX", "shared/", "BLOCK", 0))
+    wait_until(lambda: node.info()["blocked_clients"] == 1, "the feed to wait")
+    change([node], app={"prefixes": ["app/"]})
+    node.call("SET", "shared/1", "secret")
+    assert word(app.read()) == "NOPERM"

@@ -6,6 +6,7 @@
 """
 
 from . import ops
+from ._feed import ChangePage, KeyChange
 from .client import Client, connect
 from .errors import (
     ConflictError,
@@ -34,6 +35,7 @@ from .values import Change, Condition, Data, Digest, KeyRange, Node, Page, Pin, 
 
 __all__ = [
     "Change",
+    "ChangePage",
     "Client",
     "Condition",
     "ConflictError",
@@ -44,6 +46,7 @@ __all__ = [
     "FullError",
     "FutureError",
     "InvalidRequestError",
+    "KeyChange",
     "KeyRange",
     "LaggingError",
     "LateError",

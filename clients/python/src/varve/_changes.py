@@ -21,6 +21,7 @@ _CHANGES = frozenset(
     | {"SETEX", "PSETEX", "GETEX", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST"}
     | {"PIN", "REPIN", "UNPIN", "STEPDOWN", "UPGRADE"}
 )
+_CHANGING_SUBCOMMANDS = frozenset({("CONFIG", "SET"), ("CURSOR", "SET"), ("CURSOR", "DEL")})
 
 
 def subcommand(arguments: Sequence[Word]) -> str:
@@ -31,7 +32,7 @@ def subcommand(arguments: Sequence[Word]) -> str:
 
 def is_change(name: str, arguments: Sequence[Word]) -> bool:
     """Whether the command of that upper-case name may change the cluster."""
-    return subcommand(arguments) == "SET" if name == "CONFIG" else name in _CHANGES
+    return name in _CHANGES or (name, subcommand(arguments)) in _CHANGING_SUBCOMMANDS
 
 
 def change(

@@ -2,13 +2,14 @@
 
 import itertools
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 from ._changes import TimedChange, is_change, subcommand
 from ._connection import Access
+from ._feed import ChangePage, Feed, get_cursor, set_cursor
 from ._paging import PageQuery, filter_words, parse_rows
 from ._router import LONGEST_READ_SECONDS, Router
 from ._session import Session
@@ -146,6 +147,49 @@ class Client:
     def digest(self, keys: KeyRange = _ALL_KEYS, at: When = "LATEST") -> Digest:
         ts, rows, digits = self._session.read("DIGEST", when_word(at), *keys.words(), slow=True)
         return Digest(ts, rows, digits.decode())
+
+    def changes(
+        self,
+        since: When,
+        keys: KeyRange = _ALL_KEYS,
+        *,
+        limit: int = 1000,
+        keys_only: bool = False,
+        with_old: bool = False,
+        block: float = 0,
+    ) -> ChangePage:
+        """The next writes and deletes after `since`. It waits up to `block` seconds for one."""
+        return Feed(self._session, keys, limit, keys_only, with_old).page(since, block)
+
+    def follow(
+        self,
+        since: When | None = None,
+        keys: KeyRange = _ALL_KEYS,
+        *,
+        cursor: Data | None = None,
+        limit: int = 16_000,
+        keys_only: bool = False,
+        with_old: bool = False,
+    ) -> Iterator[ChangePage]:
+        """Every page of changes, for ever: from the cursor if it exists, or else `since`, or now.
+
+        The cursor moves past a page only once the next has been asked for, and about once a
+        second. So a consumer that starts again may get its last pages twice, and misses none.
+        """
+        return Feed(self._session, keys, limit, keys_only, with_old).follow(since, cursor)
+
+    def cursor_set(self, name: Data, at: When) -> None:
+        set_cursor(self._session, name, at)
+
+    def cursor_get(self, name: Data) -> int | None:
+        return get_cursor(self._session, name)
+
+    def cursor_delete(self, name: Data) -> None:
+        self._session.timed(lambda timed: timed.send("CURSOR", "DEL", name))
+
+    def cursors(self) -> dict[str, int]:
+        self._session.doubts.outwait()
+        return {name.decode(): ts for name, ts in self._session.call("CURSOR", "LIST")}
 
     def put(
         self,

@@ -43,6 +43,14 @@ def persist(key: Data) -> Op:
     return Op(("PERSIST", key))
 
 
+def increment(key: Data, amount: int = 1, *, expires: Expiry | None = None) -> Op:
+    """Adds to a decimal integer, or to 0. Any other value, or an overflow, refuses the commit.
+
+    Without `expires`, the key keeps its expiry.
+    """
+    return Op(("INCRBY", key, amount, *expiry_words(expires)))
+
+
 def check(key: Data, version: int) -> Op:
     """Writes nothing. The key must have this version, where 0 means absent."""
     return Op(("CHECK", key, version))

@@ -42,7 +42,7 @@ void AddFields(const Client& client, InfoText& info) {
   for (const InfoField& field : client.service.Info()) {
     if (field.section == kKeyspaceSection && client.user().confined()) continue;
     if (std::exchange(section, field.section) != field.section) wanted = info.Begin(section);
-    if (!wanted) continue;
+    if (!wanted || !field.cursor.empty()) continue;
     std::visit([&](const auto& value) { info.Line("{}:{}", field.name, value); }, field.value);
   }
 }

@@ -21,6 +21,7 @@ constexpr auto kOpNames = std::to_array<OpName>({
     {"delete", OpKind::kDelete},
     {"del", OpKind::kDel},
     {"check", OpKind::kCheck},
+    {"incrby", OpKind::kIncrement},
 });
 
 std::string_view NameOf(OpKind kind) {
@@ -33,6 +34,8 @@ Result<Op> TakeOperands(OpKind kind, Arguments& arguments) {
   Op op{.kind = kind, .key = std::string(key.substr(0, kMaxKeyBytes + 1))};
   if (kind == OpKind::kCheck) {
     ASSIGN_OR_RETURN(op.if_version, arguments.Stamp());
+  } else if (kind == OpKind::kIncrement) {
+    ASSIGN_OR_RETURN(op.delta, arguments.Number());
   } else if (kind != OpKind::kDelete && kind != OpKind::kDel && kind != OpKind::kExpire) {
     ASSIGN_OR_RETURN(op.value, arguments.Value());
   }
@@ -47,7 +50,8 @@ Result<Op> TakeOp(Arguments& arguments) {
 }
 
 bool TakesExpiry(const Op& op) {
-  return op.kind == OpKind::kPut || op.kind == OpKind::kInsert || op.kind == OpKind::kUpdate;
+  return op.kind == OpKind::kPut || op.kind == OpKind::kInsert || op.kind == OpKind::kUpdate ||
+         op.kind == OpKind::kIncrement;
 }
 
 // Whether the next arguments were an op that changes only an expiry. Its key must be present.

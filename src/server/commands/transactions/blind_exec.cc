@@ -40,6 +40,34 @@ bool Merge(Op op, const Expiry* expiry, std::map<std::string, Planned>& ops) {
   return true;
 }
 
+// False if the step needs a read, or the receipt has too few bits left for it.
+bool AddStep(Commit step, int& used_bits, std::map<std::string, Planned>& ops,
+             BlindReplies& replies) {
+  // A plain command's ops are all of one kind.
+  const OpKind kind = step.ops.front().kind;
+  if (kind != OpKind::kPut && kind != OpKind::kDel && kind != OpKind::kIncrement) return false;
+  const int bits = kind == OpKind::kPut ? 0 : static_cast<int>(std::bit_width(step.ops.size()));
+  if (used_bits + bits > kNumberBits) return false;
+  replies.steps.push_back({bits});
+  for (Op& op : step.ops) {
+    if (kind == OpKind::kDel) op.delta = int64_t{1} << used_bits;
+    if (kind == OpKind::kIncrement) {
+      LetFailAlone(op, used_bits);
+      replies.steps.back().counter = op.key;
+      if (!replies.sums) replies.sums = std::make_shared<WrittenNumbers>();
+    }
+    const Expiry* expiry = ExpiryOf(step, op);
+    if (!Merge(std::move(op), expiry, ops)) return false;
+  }
+  used_bits += bits;
+  return true;
+}
+
+void TellSum(const std::string& key, const WrittenNumbers& sums, bool overflowed, Reply& reply) {
+  if (const auto sum = sums.find(key); sum != sums.end()) return reply.Integer(sum->second);
+  reply.Fail(Incremented(true, overflowed ? std::optional(INT64_MAX) : std::nullopt, 1).error());
+}
+
 }  // namespace
 
 std::optional<BlindExec> PlanBlindExec(const Client& client) {
@@ -52,36 +80,32 @@ std::optional<BlindExec> PlanBlindExec(const Client& client) {
   for (const Step& step : multi.steps) {
     Result<Write> write =
         PlanAllowed(client.user(), std::get<Planner>(step.spec->handler), step.request);
-    if (!write.ok()) return {};
-    // A plain command's ops are all of one kind.
-    const OpKind kind = write->commit.ops.front().kind;
-    if (kind != OpKind::kPut && kind != OpKind::kDel) return {};
-    const auto bits = kind == OpKind::kDel ? std::bit_width(write->commit.ops.size()) : 0;
-    if (used_bits + bits > kNumberBits) return {};
-    for (Op& op : write->commit.ops) {
-      if (kind == OpKind::kDel) op.delta = int64_t{1} << used_bits;
-      const Expiry* expiry = ExpiryOf(write->commit, op);
-      if (!Merge(std::move(op), expiry, ops)) return {};
-    }
-    exec.count_bits.push_back(static_cast<uint8_t>(bits));
-    used_bits += bits;
+    if (!write.ok() || !AddStep(std::move(write->commit), used_bits, ops, exec.replies)) return {};
   }
   for (const auto& [key, since] : client.watches.since) {
     ops.try_emplace(key, Op{.kind = OpKind::kCheck, .key = key}).first->second.op.read_at = since;
   }
   for (auto& [key, planned] : ops) AddOp(exec.commit, std::move(planned.op), planned.expiry);
+  // A leader of release 0.4.0 would refuse the whole commit for one increment.
+  if (exec.replies.sums &&
+      !CheckFormatAllows(exec.commit, client.service.node.view()->state->format).ok())
+    return {};
   return exec;
 }
 
-void TellBlindExec(const BlindExec::CountBits& count_bits, const Result<Receipt>& verdict,
-                   Reply& reply) {
+void TellBlindExec(const BlindReplies& replies, const Result<Receipt>& verdict, Reply& reply) {
   if (IsBroken(verdict)) return reply.NilArray();
   if (!verdict.ok()) return reply.Fail(verdict.error());
-  reply.Array(count_bits.size());
+  reply.Array(replies.steps.size());
   int64_t counts = verdict->number;
-  for (const uint8_t bits : count_bits) {
-    bits == 0 ? reply.Ok() : reply.Integer(counts & ((int64_t{1} << bits) - 1));
-    counts >>= bits;
+  for (const BlindReplies::Step& step : replies.steps) {
+    const int64_t own = counts & ((int64_t{1} << step.bits) - 1);
+    counts >>= step.bits;
+    if (!step.counter.empty()) {
+      TellSum(step.counter, *replies.sums, own != 0, reply);
+    } else {
+      step.bits == 0 ? reply.Ok() : reply.Integer(own);
+    }
   }
 }
 
