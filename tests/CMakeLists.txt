@@ -45,7 +45,7 @@ target_link_libraries(store_bench PRIVATE varve_cache varve_net GTest::gmock)
 # These run whole clusters in one thread, on simulated time. TSan could find nothing in them.
 if(NOT VARVE_SANITIZE STREQUAL thread)
   set(label simulated)
-  varve_tests(scenarios varve_sim)
+  varve_tests(scenarios varve_sim varve_admin)
   varve_tests(migration varve_sim varve_admin)
   target_sources(migration_test PRIVATE scenarios/test_cluster.cc)
   varve_tests(troubles varve_sim_run)

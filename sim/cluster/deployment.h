@@ -38,6 +38,8 @@ struct NodeOptions {
   size_t buffer_bytes = SIZE_MAX;
   // A real process exits at a format that it cannot read. Unless this is set, that fails the run.
   bool may_meet_newer_format = false;
+  // It also exits if it has applied writes that a takeover gave up. With this it starts again.
+  bool may_meet_lost_tail = false;
 };
 
 // A store whose clients can each be given a go-between.

@@ -145,6 +145,9 @@ void Machine::Start() {
                             &run](bool light) { process_->RideOn(light ? run.serving : nullptr); },
           .on_fatal =
               [this](const Error& error) {
+                if (options_.may_meet_lost_tail && error.code == ErrorCode::kCorrupt) {
+                  return ExitSoon(/*start_again=*/true);
+                }
                 INVARIANT(options_.may_meet_newer_format && error.code == ErrorCode::kInvalid,
                           error.message);
               }},

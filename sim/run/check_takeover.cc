@@ -4,6 +4,7 @@
 
 #include "cluster/takeover.h"
 #include "log/deputation.h"
+#include "sim/run/seat_faults.h"
 
 namespace varve::sim {
 namespace {
@@ -39,6 +40,23 @@ Task<Status> ExpectKept(Stage& stage, Client& client, std::vector<const Write*> 
   co_return kOk;
 }
 
+// Gives the writes that must have been kept. That is all of them if a sound disk is left.
+Task<Result<std::vector<const Write*>>> AcceptLoss(Stage& stage, Store& store, bool a_disk_is_left,
+                                                   std::vector<const Write*> writes) {
+  if ((co_await TakeOver(store, stage.cluster_id())).ok()) {
+    co_return Error{ErrorCode::kInvalid, "a tail was given up without the operator's word"};
+  }
+  for (Machine& machine : stage.machines) machine.options().may_meet_lost_tail = true;
+  CO_ASSIGN_OR_RETURN(const auto gone,
+                      co_await TakeOver(store, stage.cluster_id(), {.accepts_loss = true}));
+  if (!gone || !gone->lost) co_return Error{ErrorCode::kInvalid, "the loss was not named"};
+  if (a_disk_is_left) co_return writes;
+  std::erase_if(writes, [&](const Write* write) {
+    return gone->lost->Contains(write->copies.back()->ts().value_or(Timestamp{}));
+  });
+  co_return writes;
+}
+
 Task<Status> LoseThePanel(Stage& stage, Client& client) {
   const uint64_t changes = PanelChanges(stage);
   co_await Sleep(kSteadyTime);
@@ -53,10 +71,20 @@ Task<Status> LoseThePanel(Stage& stage, Client& client) {
 
   const bool reboots = stage.random().Chance(0.5);
   spdlog::info("FAULT: the panel {}", reboots ? "reboots" : "is gone for good");
+  const bool durable = last->panel->durable.has_value();
+  const std::string& lost_first = stage.random().Pick(last->panel->seats).name;
+  bool a_disk_is_left = false;
   for (Machine& machine : stage.machines) {
     if (std::ranges::count(last->panel->seats, machine.name(), &Panel::Seat::name) == 0) continue;
     machine.Kill();
-    reboots ? machine.BootFromDiskOf(machine) : machine.LoseLedger();
+    if (durable) CutPowerOf(stage, machine, stage.random());
+    if (reboots || (durable && machine.name() != lost_first && stage.random().Chance(0.5))) {
+      machine.BootFromDiskOf(machine);
+      a_disk_is_left |= machine.options().may_lead && KeepsItsSeatsBytes(stage, machine);
+    } else {
+      machine.LoseLedger();
+      machine.seat_drive().Replace({});
+    }
     machine.Start();
   }
   const auto led = [&] {
@@ -72,6 +100,9 @@ Task<Status> LoseThePanel(Stage& stage, Client& client) {
     co_await Sleep(30s - kWaitForOperator);
     if (led()) co_return Error{ErrorCode::kInvalid, "a node leads before the panel has lapsed"};
     co_await SleepUntil(outwaited_at);
+  } else if (durable) {
+    CO_ASSIGN_OR_RETURN(acknowledged,
+                        co_await AcceptLoss(stage, *store, a_disk_is_left, acknowledged));
   } else {
     CO_RETURN_IF_ERROR(co_await TakeOver(*store, stage.cluster_id()));
   }

@@ -246,8 +246,16 @@ Spans Excuses::Barred(const std::string& node, const History& history) const {
   Spans barred;
   for (const auto& [panel, seating] : history.seatings) {
     Spans none = Between(seating.from, seating.to);
-    for (const std::string& member : seating.members) none &= out_of_reach[member];
-    barred += none;
+    Spans some;
+    for (const std::string& member : seating.members) {
+      some += out_of_reach[member];
+      // A later process speaks for a durable seat only together with all the others (H7).
+      const Spans down = During(member, {kDown}, seating.from);
+      const bool restarts = seating.durable && !down.empty();
+      none &= out_of_reach[member] +
+              (restarts ? Between(WorldTime(down.begin()->lower()), kForever) : Spans());
+    }
+    barred += none & some;
   }
   return barred;
 }

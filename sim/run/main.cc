@@ -17,6 +17,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--first", first, "The first of those");
   app.add_option("--nodes", options.nodes, "Nodes in each cluster; 0 draws from 1 to 7");
   app.add_flag("--deputies", options.deputies, "Draw deputies in every seed, not one in five");
+  app.add_flag("--durable", options.durable,
+               "Draw `durability deputies` in every seed, not one in ten");
   app.add_flag("--failing-minio", options.failing_minio,
                "Use a store that may misplace a create, and lets every create replace an object");
   app.add_option("--jobs", options.jobs, "Seeds to run at once")->check(CLI::PositiveNumber);

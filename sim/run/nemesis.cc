@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "log/record.h"
+#include "sim/run/seat_faults.h"
 
 namespace varve::sim {
 namespace {
@@ -37,6 +38,13 @@ Nemesis::Nemesis(Stage& stage)
     kinds_.insert(kinds_.end(), kinds_.size() / 4 + 1, &Nemesis::TakeDrivesInTurn);
   }
   if (stage.plan.settings.deputies > 0) kinds_.push_back(&Nemesis::FreezeThePanel);
+  if (IsDurable(stage.plan.settings)) {
+    const size_t share = kinds_.size() / 6 + 1;
+    for (const Fault kind :
+         {&Nemesis::FailSeat, &Nemesis::CutSeatsPower, &Nemesis::KillBehindAStall}) {
+      kinds_.insert(kinds_.end(), share, kind);
+    }
+  }
   stage.hooks().SetStalls([this](Process& process) { return AtPausePoint(process); });
   NoteClockErrors();
   if (striking_) scope_.Spawn(Run());
@@ -373,10 +381,49 @@ Task<> Nemesis::CutPower(Machine& victim, Duration length) {
   const bool nodes_too = random_.Chance(0.7);
   Announce(nodes_too ? "cut all power" : "cut the store's power", victim, length);
   for (Machine& machine : stage_.machines) {
-    if (nodes_too) scope_.Spawn(Kill(machine, random_.Between(0s, length)));
+    if (!nodes_too) break;
+    if (IsDurable(stage_.plan.settings)) CutPowerOf(stage_, machine, random_);
+    scope_.Spawn(Kill(machine, random_.Between(0s, length)));
   }
   stage_.store().CutPower(random_.OneOf({0.5, 1.0}));
   co_return;
+}
+
+Task<> Nemesis::FailSeat(Machine& victim, Duration length) {
+  SeatDrive::Conditions& drive = victim.seat_drive().conditions();
+  const uint64_t kind = random_.Below(3);
+  drive = {.most_latency = kind == 0 ? random_.Spread(1ms, 100ms) : drive.most_latency,
+           .failing = kind == 1,
+           .full = kind == 2};
+  Announce(fmt::format("the seat's disk takes {} ms, failing {}, full {}", drive.most_latency / 1ms,
+                       drive.failing, drive.full),
+           victim, length);
+  co_await Sleep(length);
+  drive = {};
+}
+
+// The victim loses its power, and so do some or all of the others.
+Task<> Nemesis::CutSeatsPower(Machine& victim, Duration length) {
+  const double share = random_.OneOf({0.0, 0.5, 1.0, 1.0});
+  for (Machine& machine : stage_.machines) {
+    if (&machine != &victim && !random_.Chance(share)) continue;
+    CutPowerOf(stage_, machine, random_);
+    scope_.Spawn(Kill(machine, random_.Between(0s, length)));
+  }
+  co_return;
+}
+
+// The panel commits while the leader's records hang, so that its seats have a long tail. Those
+// records land at any step of the election, or never.
+Task<> Nemesis::KillBehindAStall(Machine& victim, Duration length) {
+  Announce("hold its records, and then strike", victim, length);
+  const SimStore::Trap records(stage_.store(), {StoreOp::kCreate, "log/", victim.name()},
+                               random_.OneOf({Fate::kHold, Fate::kFail, Fate::kLandLate}));
+  co_await Sleep(random_.Between(0s, length));
+  const Fault strike =
+      random_.OneOf({&Nemesis::Kill, &Nemesis::CutSeatsPower, &Nemesis::Freeze, &Nemesis::Isolate});
+  scope_.Spawn((this->*strike)(victim, length));
+  co_await Sleep(random_.Spread(1ms, 3s));
 }
 
 }  // namespace varve::sim

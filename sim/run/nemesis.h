@@ -49,6 +49,10 @@ class Nemesis {
   Task<> HideNewest(Machine& victim, Duration length);
   Task<> GarbleReads(Machine& victim, Duration length);
   Task<> CutPower(Machine& victim, Duration length);
+  // These are for durable panels.
+  Task<> FailSeat(Machine& victim, Duration length);
+  Task<> CutSeatsPower(Machine& victim, Duration length);
+  Task<> KillBehindAStall(Machine& victim, Duration length);
 
   Stage& stage_;
   // When each fault begins, its victim, kind and length.

@@ -7,6 +7,7 @@
 #include "sim/run/lasting_partition.h"
 #include "sim/run/nemesis.h"
 #include "sim/run/recovery.h"
+#include "sim/run/seat_faults.h"
 #include "sim/run/workload.h"
 
 namespace varve::sim {
@@ -102,10 +103,12 @@ Totals Count(Stage& stage, const Nemesis& nemesis) {
 
 }  // namespace
 
-RunReport Simulate(uint64_t seed, size_t nodes, bool failing_minio, bool deputies) {
+RunReport Simulate(uint64_t seed, size_t nodes, bool failing_minio, bool deputies, bool durable) {
   Random random(~seed);
   Plan plan = DrawPlan(random, nodes);
-  if (random.Chance(0.2) || deputies) plan.settings.deputies = DrawDeputies(random, plan);
+  if (random.Chance(0.2) || deputies || durable)
+    plan.settings.deputies = DrawDeputies(random, plan);
+  if (plan.settings.deputies > 0 && (random.Chance(0.5) || durable)) MakeDurable(random, plan);
   plan.store.may_misplace = failing_minio;
   if (failing_minio && !plan.calm) plan.store.replace_rate = 1;
   Stage stage(seed, std::move(plan));

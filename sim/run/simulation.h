@@ -29,7 +29,8 @@ struct RunReport {
 // Runs one seed's cluster, clients and faults, lets it recover, and checks every answer. The seed
 // draws the number of nodes if `nodes` is zero. A broken invariant aborts.
 // With `failing_minio`, the store may misplace a create, and lets every create replace an object.
-// With `deputies`, every cluster of several nodes has some.
-RunReport Simulate(uint64_t seed, size_t nodes, bool failing_minio, bool deputies);
+// With `deputies`, every cluster of several nodes has some. With `durable` they keep the log's
+// tail.
+RunReport Simulate(uint64_t seed, size_t nodes, bool failing_minio, bool deputies, bool durable);
 
 }  // namespace varve::sim

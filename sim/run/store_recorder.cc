@@ -29,6 +29,7 @@ void NotePanel(const Record& sent, WorldTime now, std::map<PanelId, Seating>& se
   if (!sent.panel) return;
   Seating& seating = seatings.try_emplace(sent.panel->id, Seating{.from = now}).first->second;
   seating.last_slot = std::max(seating.last_slot, sent.position.slot);
+  seating.durable = sent.panel->durable.has_value();
   seating.members.clear();
   for (const Panel::Seat& seat : sent.panel->seats) seating.members.push_back(seat.name);
 }

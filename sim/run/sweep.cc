@@ -46,10 +46,11 @@ void Add(Tally& tally, const RunReport& report) {
 [[noreturn]] void RunSeed(const SweepOptions& options, uint64_t seed, Tally& tally) {
   const rlimit cpu{kCpuSecondsPerNode * std::max<size_t>(options.nodes, 7), RLIM_INFINITY};
   setrlimit(RLIMIT_CPU, &cpu);
-  RunReport report = Simulate(seed, options.nodes, options.failing_minio, options.deputies);
+  RunReport report =
+      Simulate(seed, options.nodes, options.failing_minio, options.deputies, options.durable);
   if (seed % options.replay_every == 0 &&
-      Simulate(seed, options.nodes, options.failing_minio, options.deputies).trace !=
-          report.trace) {
+      Simulate(seed, options.nodes, options.failing_minio, options.deputies, options.durable)
+              .trace != report.trace) {
     report.violations.emplace_back("the seed does not replay");
   }
   if (report.totals.events > options.most_events) {

@@ -11,6 +11,7 @@ struct SweepOptions {
   size_t nodes = 0;  // Zero lets each seed choose.
   bool failing_minio = false;
   bool deputies = false;
+  bool durable = false;
   size_t jobs = 1;
   // Seeds that this divides run twice, and must leave the same trace.
   uint64_t replay_every = 16;

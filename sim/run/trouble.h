@@ -62,6 +62,7 @@ struct StoppedClock {
 // The time in which the log may have ended with a record that names one panel.
 struct Seating {
   std::vector<std::string> members;
+  bool durable = false;
   Slot last_slot;
   WorldTime from;
   WorldTime to = kForever;

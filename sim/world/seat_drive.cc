@@ -1,6 +1,7 @@
 #include "sim/world/seat_drive.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "custody/seat_frames.h"
 
@@ -10,6 +11,7 @@ namespace {
 // Small, so that the halves often take turns.
 constexpr uint64_t kReadyBytes = 4 * kSeatBlockBytes;
 constexpr uint64_t kSectorBytes = 512;
+constexpr size_t kMostWritesUndone = 16;
 
 std::string& FileIn(SeatDrive::Image& image, SeatFile file) {
   return image.at(static_cast<size_t>(file));
@@ -39,7 +41,14 @@ class SeatDrive::Handle : public SeatDisk {
     drive_.unsynced_.push_back({file, offset, bytes.size()});
     Later([&drive = drive_, file, offset, bytes, done = std::move(done)]() mutable {
       if (drive.conditions_.failing) return done(Error{ErrorCode::kUnavailable, "a sync failed"});
-      Put(FileIn(drive.synced_, file), offset, bytes.view());
+      std::string& synced = FileIn(drive.synced_, file);
+      if (file != SeatFile::kHolders) {
+        std::string old = synced.substr(std::min(offset, synced.size()), bytes.size());
+        old.resize(bytes.size());
+        drive.overwritten_.emplace_back(Extent{file, offset, bytes.size()}, std::move(old));
+        if (drive.overwritten_.size() > kMostWritesUndone) drive.overwritten_.pop_front();
+      }
+      Put(synced, offset, bytes.view());
       std::erase_if(drive.unsynced_, [&](const Extent& extent) {
         return extent.file == file && extent.offset == offset && extent.size <= bytes.size();
       });
@@ -87,8 +96,17 @@ void SeatDrive::CutPower() {
 
 void SeatDrive::Replace(Image image) {
   unsynced_.clear();
+  overwritten_.clear();
   cached_ = image;
   synced_ = std::move(image);
+}
+
+void SeatDrive::RollBack(size_t writes) {
+  Image image = synced_;
+  for (const auto& [extent, old] : overwritten_ | std::views::reverse | std::views::take(writes)) {
+    Put(FileIn(image, extent.file), extent.offset, old);
+  }
+  Replace(std::move(image));
 }
 
 void SeatDrive::Damage() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <string>
 #include <vector>
@@ -37,6 +38,8 @@ class SeatDrive {
   const Image& synced() const { return synced_; }
   // As after a rollback, or with an empty image a new disk.
   void Replace(Image image);
+  // Takes back up to so many of the last writes to the tail, though they were synced.
+  void RollBack(size_t writes);
   // Spoils one byte of the tail, if there is any.
   void Damage();
 
@@ -55,6 +58,7 @@ class SeatDrive {
   Image cached_;
   Image synced_;
   std::vector<Extent> unsynced_;
+  std::deque<std::pair<Extent, std::string>> overwritten_;  // By the last synced writes.
 };
 
 }  // namespace varve::sim

@@ -34,8 +34,14 @@ Task<Status> TakeOverAndReport(Store& store, TakeoverOptions options) {
   CO_ASSIGN_OR_RETURN(const StorePlace place,
                       co_await FindPlace(store, options.store.url, std::string(kIdentityName)));
   CO_ASSIGN_OR_RETURN(
-      const std::optional<Panel> gone,
+      const std::optional<PassedOver> gone,
       co_await TakeOver(owned, identity->id, options.given, place, FindHost(options.store.url)));
+  if (gone && gone->lost) {
+    fmt::print(
+        "Any write with a timestamp from {} to {} is lost, and those timestamps are refused from "
+        "now on.\n",
+        gone->lost->from, gone->lost->until - 1us);
+  }
   if (const auto through = options.given.stopped_through) {
     fmt::print("The log reaches {}. Start the nodes of this release.\n", *through);
   } else if (gone) {
@@ -71,6 +77,8 @@ Action DefineTakeover(CLI::App& command) {
   command.add_flag(
       "--store-has-moved", options->given.store_has_moved,
       "This copy replaces the store that it was made from, which no node will use again");
+  command.add_flag("--accept-loss", options->given.accepts_loss,
+                   "Give up the last writes, if the seats' disks that held them are gone");
   return ActionOf(options);
 }
 

@@ -3,13 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include "base/async.h"
+#include "base/hooks.h"
 #include "cluster/context/copied_store.h"
 #include "layers/manifest_store.h"
 #include "log/batch.h"
 #include "log/campaign.h"
 #include "log/deputation.h"
+#include "log/rebuilt_tail.h"
+#include "log/tail_search.h"
 #include "migration/migrate.h"
 #include "migration/unproved_end.h"
+#include "store/date.h"
 #include "store/drives.h"
 #include "store/filler.h"
 
@@ -24,6 +28,9 @@ constexpr int kMostCampaigns = 5;
 // So many steps may find the store full, or failing.
 constexpr int kMostFailures = 20;
 constexpr Duration kRetryPause = 100ms;
+// The store's date may be in whole seconds, and a clock may have gained on it since the last
+// record.
+constexpr Duration kDateSlack = 2s;
 
 Error StillWritten() {
   return {ErrorCode::kInvalid,
@@ -50,7 +57,7 @@ class Takeover {
  public:
   Takeover(const Storage& storage, Assurances given) : storage_(storage), given_(given) {}
 
-  Task<Result<std::optional<Panel>>> Run() {
+  Task<Result<std::optional<PassedOver>>> Run() {
     CO_ASSIGN_OR_RETURN(const bool has_log, co_await Restart());
     if (!has_log && IsOrdered()) {
       co_return Error{ErrorCode::kInvalid,
@@ -69,7 +76,7 @@ class Takeover {
     }
     end_ = tailer_.next();
     const std::optional<Panel> gone = tailer_.last_panel();
-    if (!gone && !IsOrdered()) co_return gone;
+    if (!gone && !IsOrdered()) co_return std::nullopt;
     if (gone && !gone->lapses_after && !given_.stopped_through) {
       co_return MakeError(ErrorCode::kInvalid,
                           "the last leader ran 0.3.0, and would go on acknowledging writes after a "
@@ -77,7 +84,13 @@ class Takeover {
                           NamesOf(gone->seats));
     }
     co_await Sleep(kWatchTime);
+    CO_RETURN_IF_ERROR(co_await BeginEpoch());
+    if (!gone) co_return std::nullopt;
+    co_return PassedOver{*gone, lost_};
+  }
 
+ private:
+  Task<Status> BeginEpoch() {
     for (int failures = 0; !done_;) {
       if (campaigns_ > kMostCampaigns + failures) {
         co_return Error{ErrorCode::kUnavailable, "other nodes keep claiming the lead. Try again"};
@@ -92,10 +105,9 @@ class Takeover {
       if (full) co_await MakeRoom();
       co_await Sleep(kRetryPause);
     }
-    co_return gone;
+    co_return kOk;
   }
 
- private:
   // Whether an epoch is to be begun even if the log names no panel.
   bool IsOrdered() const {
     return given_.store_is_whole || given_.store_has_moved || given_.stopped_through;
@@ -192,10 +204,15 @@ class Takeover {
     // Records that land after the claim are those of a leader that it has already deposed.
     if (!campaign_) {
       if (tailer_.next() != end_) co_return StillWritten();
+      if (const std::optional<Panel> panel = tailer_.last_panel(); panel && panel->durable) {
+        CO_RETURN_IF_ERROR(co_await SearchDeposits(*panel, end_));
+      }
       ++campaigns_;
       outwaited_.reset();
+      lost_.reset();
       campaign_.emplace(store_, cluster_, roots_, tailer_, "", "",
-                        [this](const Panel& panel) { return Outwait(panel); });
+                        std::bind_front(&Takeover::Outwait, this),
+                        std::bind_front(&Takeover::Recover, this));
       if (given_.store_is_whole) campaign_->TrustAbsence();
     }
     CO_ASSIGN_OR_RETURN(const Campaign::Outcome outcome, co_await campaign_->Run());
@@ -215,6 +232,35 @@ class Takeover {
     co_return true;
   }
 
+  // Fails unless the nodes have left the whole tail in the store, or its loss is accepted.
+  Task<Result<TailSearch>> SearchDeposits(Panel panel, LogPosition end) {
+    CO_ASSIGN_OR_RETURN(std::vector<SeatTail> tails, co_await LoadDeposits(store_, cluster_, end));
+    TailSearch search(panel, end.slot - 1);
+    for (SeatTail& tail : tails) search.Hear(std::move(tail));
+    if (search.complete() || given_.accepts_loss || PLANTED_BUG("takeover_loses_in_silence")) {
+      co_return search;
+    }
+    co_return MakeError(
+        ErrorCode::kInvalid,
+        "the last leader and its deputies ({}) may have acknowledged writes that the store lacks, "
+        "and {}, so nothing was taken over. Start a node on each --log-dir that is left. If some "
+        "are gone for good, run `varve takeover --accept-loss`",
+        NamesOf(panel.seats), search.WhatIsMissing());
+  }
+
+  // The panel commits nothing once it has been outwaited, so the date then bounds what is lost.
+  Task<Result<std::optional<Campaign::Recovered>>> Recover(Panel panel, LogPosition end) {
+    co_await Outwait(panel);
+    CO_ASSIGN_OR_RETURN(const TailSearch search, co_await SearchDeposits(panel, end));
+    Campaign::Recovered recovered{search.longest()};
+    if (search.complete()) co_return recovered;
+    const Duration ahead = -std::min(reach_.state.timeline.spans.back().store.most, {});
+    recovered.lost_until = std::max(LaterDate(store_) + ahead, reach_.ts) + kDateSlack;
+    // Or the next leader's clock, which goes on from there, would be ahead of all the others.
+    co_await Sleep(kDateSlack);
+    co_return recovered;
+  }
+
   Task<> MakeRoom() {
     co_await filler_.Release(0);
     co_await filler_.ReleaseCrumbs(1, /*spared=*/0);
@@ -226,8 +272,11 @@ class Takeover {
   const Assurances given_;
   Roots roots_{store_, cluster_};
   Reach reach_;  // Of the records that the tailer has delivered.
-  Tailer tailer_{store_, cluster_, roots_, 0,
-                 [this](const Record& record, Instant) { return reach_.Add(record); }};
+  std::optional<TimeSpan> lost_;
+  Tailer tailer_{store_, cluster_, roots_, 0, [this](const Record& record, Instant) {
+                   if (record.lost_until) lost_ = {reach_.ts + 1us, *record.lost_until};
+                   return reach_.Add(record);
+                 }};
   Filler filler_{store_};
   LogPosition end_;  // Where the log was found to stand still.
   std::optional<Campaign> campaign_;
@@ -239,9 +288,9 @@ class Takeover {
 
 }  // namespace
 
-Task<Result<std::optional<Panel>>> TakeOver(Store& store, ClusterId cluster, Assurances given,
-                                            std::optional<StorePlace> place,
-                                            std::optional<StoreHost> host) {
+Task<Result<std::optional<PassedOver>>> TakeOver(Store& store, ClusterId cluster, Assurances given,
+                                                 std::optional<StorePlace> place,
+                                                 std::optional<StoreHost> host) {
   Takeover takeover({.store = &store, .cluster = cluster, .place = place, .host = host}, given);
   co_return co_await takeover.Run();
 }

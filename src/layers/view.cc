@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/hooks.h"
+
 namespace varve {
 
 size_t View::ingest_bytes() const {
@@ -40,6 +42,14 @@ Status CheckRetained(Timestamp asked, const ClusterState& state) {
                      "timestamp {} is below the horizon; the oldest readable is {}. Use a later "
                      "one, or PIN a timestamp to keep it",
                      asked, state.horizon);
+  }
+  for (const TimeSpan& tail : state.lost_tails) {
+    if (!tail.Contains(asked) || PLANTED_BUG("lost_tail_served")) continue;
+    return MakeError(
+        ErrorCode::kTooOld,
+        "the writes from timestamp {} to {} were lost with the deputies' disks. Use an "
+        "earlier timestamp, or a later one",
+        tail.from, tail.until - 1us);
   }
   const TimeSpan& lost = state.lost_history;
   if (!lost.Contains(asked)) return kOk;

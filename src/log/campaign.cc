@@ -7,6 +7,7 @@
 #include "base/envelope.h"
 #include "base/hooks.h"
 #include "log/epochs.h"
+#include "log/rebuilt_tail.h"
 #include "store/create.h"
 #include "store/find.h"
 
@@ -26,7 +27,7 @@ Bytes ClaimBytes(ClusterId cluster, Epoch epoch) {
 }  // namespace
 
 Campaign::Campaign(Store& store, ClusterId cluster, Roots& roots, Tailer& tailer, std::string name,
-                   std::string peer_address, Dismiss dismiss)
+                   std::string peer_address, Dismiss dismiss, Recover recover)
     : store_(store),
       cluster_(cluster),
       roots_(roots),
@@ -34,6 +35,7 @@ Campaign::Campaign(Store& store, ClusterId cluster, Roots& roots, Tailer& tailer
       name_(std::move(name)),
       peer_address_(std::move(peer_address)),
       dismiss_(std::move(dismiss)),
+      recover_(std::move(recover)),
       epoch_{tailer.tail().last_claim + 1, Executor::Current().Random()} {}
 
 Task<Result<Campaign::Outcome>> Campaign::Run() {
@@ -109,18 +111,44 @@ Task<Status> Campaign::CheckClaim() {
   co_return kOk;
 }
 
+// Until then, its leader can confirm records beyond any end that is found (D3).
+Task<Result<bool>> Campaign::EndPanel(LogPosition end, std::optional<Latches> latches) {
+  if (ending_ && ending_->end == end) co_return true;
+  ending_.reset();
+  const std::optional<Panel> panel = tailer_.last_panel();
+  if (!panel || PLANTED_BUG("earlier_panel_dismissed")) co_return true;
+  if (panel->id != dismissed_) CO_RETURN_IF_ERROR(co_await CloseGate(end, latches));
+  if (!panel->durable) co_return panel->id == dismissed_ || co_await dismiss_(*panel);
+
+  CO_ASSIGN_OR_RETURN(const std::optional<Recovered> found, co_await recover_(*panel, end));
+  if (!found) co_return false;
+  ending_ = {.end = end, .lost_until = found->lost_until};
+  if (found->entries.empty() || PLANTED_BUG("start_leaves_out_tail")) co_return true;
+  ending_->rebuilt = Rebuild(end, found->entries, epoch_);
+  ending_->tail = {end.slot, Executor::Current().Random()};
+  co_return true;
+}
+
+Task<Status> Campaign::StoreTail() {
+  if (!ending_ || !ending_->tail || ending_->stored || PLANTED_BUG("tail_not_stored"))
+    co_return kOk;
+  const std::string name = TailName({epoch_, ending_->rebuilt.back().next().slot}, *ending_->tail);
+  CO_RETURN_IF_ERROR(co_await CreateExactly(
+      store_, name, SealTail(cluster_, name, ending_->rebuilt), Lane::kLog, 0s));
+  ending_->stored = true;
+  co_return kOk;
+}
+
 // MinIO shows an object before it has synced it, but has synced all once it answers any create. So
 // whatever has the same stamp before the door is written and after it is durable.
 Task<Status> Campaign::Seal() {
   const LogPosition end = tailer_.next();
   const std::optional<Latches> latches = tailer_.last_latches();
-  // Until then, its leader can confirm records beyond any end that is found (D3).
   const std::optional<Panel> panel = tailer_.last_panel();
-  if (panel && panel->id != dismissed_ && !PLANTED_BUG("earlier_panel_dismissed")) {
-    CO_RETURN_IF_ERROR(co_await CloseGate(end, latches));
-    if (!co_await dismiss_(*panel)) co_return kOk;
-  }
+  CO_ASSIGN_OR_RETURN(const bool ended, co_await EndPanel(end, latches));
+  if (!ended) co_return kOk;
   TaskScope scope;
+  const Future<Status> tail_stored = Start(scope, StoreTail());
   const Future<Status> gate_closed = Start(scope, CloseGate(end, latches));
   const std::string door = DoorName(cluster_, epoch_.number);
   const Future<Result<bool>> door_exists = store_.Exists(door, Lane::kLog);
@@ -153,6 +181,7 @@ Task<Status> Campaign::Seal() {
   CO_ASSIGN_OR_RETURN(const std::vector<Bytes> later_stamps, co_await stamping_again);
   CO_ASSIGN_OR_RETURN(const Root root, co_await newest);
   CO_ASSIGN_OR_RETURN(const bool proved, co_await proof);
+  CO_RETURN_IF_ERROR(co_await tail_stored);
   // A collected slot looks absent too (L5).
   const bool passed = root.confirmed >= end.slot && !PLANTED_BUG("collected_slot_taken_for_tail");
   const bool synced = still_skipped == skipped &&
@@ -272,6 +301,11 @@ Record Campaign::OwnStart(LogPosition end) const {
   Record start{.position = {epoch_, end.slot},
                .body = EpochStart{{epoch_, name_, peer_address_}, end.epoch},
                .ended_panel = ended_panel_};
+  if (ending_) {
+    start.position.slot = end.slot + std::ssize(ending_->rebuilt);
+    start.tail = ending_->tail;
+    start.lost_until = ending_->lost_until;
+  }
   if (made_.empty()) return start;
   std::vector<Latch> left = made_;
   std::vector<Round> rounds = TakeRounds(left);
@@ -324,7 +358,8 @@ Task<Result<Campaign::Outcome>> Campaign::Begin(LogPosition end) {
     if (open.Is(ErrorCode::kExists)) co_return Outcome::kLost;
     CO_RETURN_IF_ERROR(open);
   }
-  co_return tailer_.ConfirmOwn(start) ? Outcome::kWon : Outcome::kReadOn;
+  const auto rebuilt = ending_ ? std::span(ending_->rebuilt) : std::span<Record>();
+  co_return tailer_.ConfirmOwn(start, rebuilt) ? Outcome::kWon : Outcome::kReadOn;
 }
 
 // One that read the last records sooner has less of their lease to wait for, and may soon lead.

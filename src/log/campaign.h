@@ -8,6 +8,7 @@
 #include "catalog/roots.h"
 #include "log/record.h"
 #include "log/runoff.h"
+#include "log/seat_entry.h"
 #include "log/store_pace.h"
 #include "log/tailer.h"
 #include "table/storage.h"
@@ -30,10 +31,19 @@ class Campaign {
   // Says whether this panel will never vouch again. If not, it is asked again after a pause.
   using Dismiss = std::function<Task<bool>(Panel)>;
 
-  // The name and address are both empty if the epoch is to have no leader. `dismiss` may be null
+  // What a durable panel held beyond the store's last record.
+  struct Recovered {
+    std::vector<SeatEntry> entries;
+    std::optional<Timestamp> lost_until;  // As in a start.
+  };
+  // Ends such a panel, in the place of Dismiss, and gives its tail from `end` on (H6, H7). If it
+  // gives nothing, it is asked again after a pause.
+  using Recover = std::function<Task<Result<std::optional<Recovered>>>(Panel, LogPosition end)>;
+
+  // The name and address are both empty if the epoch is to have no leader. The last two may be null
   // only if no record names a panel.
   Campaign(Store& store, ClusterId cluster, Roots& roots, Tailer& tailer, std::string name,
-           std::string peer_address, Dismiss dismiss = {});
+           std::string peer_address, Dismiss dismiss = {}, Recover recover = {});
 
   // A member of this panel has already promised, so the campaign need not stop for it.
   void NoteDismissed(std::optional<PanelId> panel) { dismissed_ = panel; }
@@ -53,10 +63,21 @@ class Campaign {
   const StorePace& pace() const { return pace_; }
 
  private:
+  // What the start must say of a durable panel's tail, if the store's log ends at `end`.
+  struct Ending {
+    LogPosition end;
+    std::vector<Record> rebuilt;
+    std::optional<RebuiltTail> tail;
+    std::optional<Timestamp> lost_until;
+    bool stored = false;
+  };
+
   enum class Stage : uint8_t { kNew, kClaimSent, kClaimed, kPastDoor, kOverwritten, kLost };
 
   Task<Status> Claim();
   Task<Status> CheckClaim();
+  // Whether the last record's panel, if any, has been ended, and its tail is known.
+  Task<Result<bool>> EndPanel(LogPosition end, std::optional<Latches> latches);
   // Sets `end_`, unless the log has moved or the number is lost.
   Task<Status> Seal();
   // The claims of the numbers between `end`'s epoch and this one.
@@ -69,6 +90,7 @@ class Campaign {
   Task<Result<bool>> ProveEnd(LogPosition end, std::optional<Latches> latches);
   // The store shows more of the log than the tailer has found.
   Status Dispute(LogPosition end);
+  Task<Status> StoreTail();
   Record OwnStart(LogPosition end) const;
   // Whether the own start has been chosen. If another has, it is written.
   Task<Result<bool>> Choose(Record own);
@@ -84,10 +106,12 @@ class Campaign {
   const std::string name_;
   const std::string peer_address_;
   const Dismiss dismiss_;
+  const Recover recover_;
   std::optional<PanelId> dismissed_;
   const Epoch epoch_;
   Stage stage_ = Stage::kNew;
   std::optional<LogPosition> end_;  // The first position that no earlier leader can confirm.
+  std::optional<Ending> ending_;
   Instant lease_over_at_;
   std::optional<PanelId> ended_panel_;  // As in the start.
   // Where the store last showed more of the log than the tailer had found.

@@ -4,7 +4,8 @@
 #include <utility>
 #include <vector>
 
-#include "log/listing.h"
+#include "log/rebuilt_tail.h"
+#include "store/latch.h"
 
 namespace varve {
 namespace {
@@ -16,17 +17,16 @@ constexpr int kPauseInListings = 4;
 // one before was as long.
 constexpr Duration kLongestLoneListing = 3s;
 
-Task<Status> DeleteListed(Store& store, Epoch own, Slot last, std::vector<EpochRecords> epochs,
+Task<Status> DeleteListed(Store& store, Epoch own, Slot last, std::vector<ObjectInfo> objects,
                           LogMark& mark) {
   std::vector<std::string> doomed;
   std::string last_own = mark.last_deleted;
-  for (const EpochRecords& records : epochs) {
-    if (records.front().epoch.number < mark.old_epochs) continue;
-    for (const LogPosition& position : records) {
-      if (position.epoch.number > own.number || position.slot > last) continue;
-      doomed.push_back(RecordName(position));
-      if (position.epoch == own) last_own = std::max(last_own, doomed.back());
-    }
+  for (const ObjectInfo& object : objects) {
+    const std::optional<LogPosition> position = PlaceInLog(object.name);
+    if (!position || position->epoch.number < mark.old_epochs) continue;
+    if (position->epoch.number > own.number || position->slot > last) continue;
+    doomed.push_back(object.name);
+    if (position->epoch == own) last_own = std::max(last_own, doomed.back());
   }
   if (!doomed.empty()) CO_RETURN_IF_ERROR(co_await store.Delete(std::move(doomed)));
   mark.last_deleted = last_own;
@@ -36,7 +36,7 @@ Task<Status> DeleteListed(Store& store, Epoch own, Slot last, std::vector<EpochR
 Task<Status> CollectRecords(Store& store, Epoch own, Slot last, LogMark& mark) {
   Status whole = kOk;
   if (const Instant began = Now(); began >= mark.list_all_at) {
-    auto listed = co_await ListLog(store, "", Lane::kBulk);
+    auto listed = co_await store.List(std::string(kLogPrefix), "", Lane::kBulk);
     const Duration took = Elapsed(began, Now());
     const Duration before = std::exchange(mark.listing_time, took);
     const Duration usual = std::min(took, std::max(before, kLongestLoneListing));
@@ -48,7 +48,8 @@ Task<Status> CollectRecords(Store& store, Epoch own, Slot last, LogMark& mark) {
   }
   CO_ASSIGN_OR_RETURN(
       auto listed,
-      co_await ListLog(store, std::max(mark.last_deleted, RecordName({own, {}})), Lane::kBulk));
+      co_await store.List(std::string(kLogPrefix),
+                          std::max(mark.last_deleted, RecordName({own, {}})), Lane::kBulk));
   CO_RETURN_IF_ERROR(co_await DeleteListed(store, own, last, std::move(listed), mark));
   co_return whole;
 }

@@ -56,6 +56,8 @@ class LogWriter {
 
   // Whether to append now. If not, wait until a record is stored or confirmed.
   bool HasRoom(Duration lease_setting) const;
+  // More records wait to be sent than may be in flight.
+  bool is_backed_up() const { return waiting_.size() > options_.records_in_flight; }
   Slot next_slot() const { return next_.slot; }
   size_t in_flight() const { return unconfirmed_.size() - stored_; }
   // When the oldest unconfirmed record was first sent.

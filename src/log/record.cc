@@ -59,9 +59,11 @@ Result<Record> UnsealNamed(ClusterId cluster, const std::string& name, const Byt
     if (!part) return MakeError(ErrorCode::kCorrupt, "{} cannot be decompressed", name);
     record.body = *std::move(part);
   }
-  const auto* part = std::get_if<BatchPart>(&record.body);
-  if (std::accumulate(record.piece_bytes.begin(), record.piece_bytes.end(), uint64_t{0}) >
-      (part != nullptr ? part->bytes.size() : 0)) {
+  if (record.rebuilt_for || (record.tail && record.tail->first >= slot) ||
+      !IsSound(record.lost_until.value_or(Timestamp{}))) {
+    return MakeError(ErrorCode::kCorrupt, "{} has an impossible tail", name);
+  }
+  if (!record.HasSoundPieces()) {
     return MakeError(ErrorCode::kCorrupt, "{} is smaller than its batches", name);
   }
   return record;
@@ -72,6 +74,12 @@ Result<Record> UnsealNamed(ClusterId cluster, const std::string& name, const Byt
 size_t Record::bytes() const {
   const auto* part = std::get_if<BatchPart>(&body);
   return sizeof(Record) + (part != nullptr ? part->bytes.size() : 0);
+}
+
+bool Record::HasSoundPieces() const {
+  const auto* part = std::get_if<BatchPart>(&body);
+  return std::accumulate(piece_bytes.begin(), piece_bytes.end(), uint64_t{0}) <=
+         (part != nullptr ? part->bytes.size() : 0);
 }
 
 Record RecordOf(LogPosition position, std::span<const BatchPart> pieces) {

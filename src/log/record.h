@@ -60,6 +60,14 @@ struct Latches {
   std::vector<Round> rounds;
 };
 
+// Names the object in which a start's writer has stored the last records of the epoch before, as it
+// rebuilt them from the seats of a durable panel (H8). They take the place of whatever that epoch's
+// own directory has from `first` on, and end just before the start.
+struct RebuiltTail {
+  Slot first;
+  uint64_t nonce = 0;
+};
+
 // A write that is cut short can destroy a mark, so no record names its own for the next slot.
 inline constexpr size_t kLeastMarks = 2;
 
@@ -89,9 +97,17 @@ struct Record {
   // that batch. So no later record holds a write that was acknowledged before that slot landed
   // (H5).
   std::optional<Slot> closed_after;
+  // In a start.
+  std::optional<RebuiltTail> tail;
+  // In a start: writes after the last batch, and before this, may have been acknowledged and lost.
+  std::optional<Timestamp> lost_until;
+  // In a rebuilt record: the epoch whose start it stands or falls with.
+  std::optional<Epoch> rebuilt_for;
 
   const EpochStart* start() const { return std::get_if<EpochStart>(&body); }
   size_t bytes() const;
+  // Whether its part is large enough for `piece_bytes`.
+  bool HasSoundPieces() const;
   // Where a reader stands just before this record, and just after it.
   LogPosition from() const {
     return {start() != nullptr ? start()->previous : position.epoch, position.slot};

@@ -36,9 +36,10 @@ struct Tail {
     handover = record.handover;
   }
 
-  // The leader of this number's epoch has confirmed a batch by its panel.
+  // The leader of this number's epoch has confirmed a batch by its panel. The log has not moved, so
+  // a leader that alone has lost the store is replaced as any other is.
   void OnHeldBatch(int64_t number, Instant now) {
-    if (number == last_claim) moved_at = confirmed_at = now;
+    if (number == last_claim) confirmed_at = now;
   }
 
   // The number may fall, if a power cut has taken a claim that was never synced.

@@ -7,6 +7,7 @@
 #include "base/async.h"
 #include "base/hooks.h"
 #include "log/listing.h"
+#include "log/rebuilt_tail.h"
 #include "store/absence.h"
 #include "store/find.h"
 
@@ -59,7 +60,8 @@ Tailer::Tailer(Store& store, ClusterId cluster, Roots& roots, size_t buffer_byte
 
 void Tailer::Restart(const Root& root, Epoch epoch) {
   epoch_ = epoch;
-  next_ = {epoch, root.cut_slot + 1};
+  cut_ = root.cut_slot;
+  next_ = {epoch, cut_ + 1};
   reached_.slot = std::max({reached_.slot, confirmed_, root.confirmed});
   while (!ahead_.empty() && ahead_.begin()->second.position.epoch != epoch) TakeFirstAhead();
   confirmed_ = std::max(root.cut_slot, ahead_.empty() ? Slot{} : ahead_.rbegin()->first);
@@ -74,6 +76,7 @@ void Tailer::Restart(const Root& root, Epoch epoch) {
            .last_claim = epoch.number};
   unconfirmed_.clear();
   starts_.clear();
+  tails_.clear();
   absences_.clear();
   incomplete_.clear();
   behind_.reset();
@@ -104,7 +107,8 @@ void Tailer::Offer(Record record, size_t spare_bytes) {
   const Slot slot = record.position.slot;
   // Only a store that has lost a claim can show a start that leaves this record out.
   const auto start = std::ranges::find_if(unconfirmed_, [&](const Unconfirmed& held) {
-    return held.record.start() != nullptr && held.record.position.slot <= slot;
+    return (held.record.start() != nullptr || held.record.rebuilt_for) &&
+           held.record.position.slot <= slot;
   });
   if (start != unconfirmed_.end()) GoBackTo(start->record.from());
   confirmed_ = std::max(confirmed_, slot);
@@ -314,11 +318,13 @@ Task<Result<Tailer::Found>> Tailer::OnMissing(Instant asked_at, Extent reached_t
   if (!found.ok() && NeedsLatches(store_) && next_.slot <= root.cut_slot)
     co_return Found::kCollected;
   CO_ASSIGN_OR_RETURN(LaterEpochs later, std::move(found));
+  CO_ASSIGN_OR_RETURN(auto starts, co_await WithTails(std::move(later.starts)));
+  if (!starts) co_return Found::kCollected;
   tail_is_proved_ = co_await proof;
   if (next_ != missing || epoch_ != from) co_return Found::kMore;
 
   tail_.OnLastClaim(later.last_claim, Now());
-  CO_RETURN_IF_ERROR(Follow(std::move(later.starts)));
+  CO_RETURN_IF_ERROR(Follow(*std::move(starts)));
   if (next_ != missing) co_return Found::kMore;
   if (!PLANTED_BUG("collected_slot_taken_for_tail")) {
     reached_.slot = std::max(reached_.slot, root.confirmed);
@@ -371,6 +377,29 @@ Task<bool> Tailer::IsNextUnmarked() {
   co_return unmarked_.has_value();
 }
 
+Task<Result<std::optional<std::vector<Record>>>> Tailer::WithTails(std::vector<Record> starts) {
+  std::vector<Record> path;
+  for (Record& start : starts) {
+    if (start.tail) {
+      const std::string name = TailName(start.position, *start.tail);
+      if (!tails_.contains(name)) {
+        Result<std::vector<Record>> tail = co_await LoadTail(store_, cluster_, start);
+        if (tail.Is(ErrorCode::kNotFound)) {
+          CO_ASSIGN_OR_RETURN(const Root root, co_await roots_.Advance());
+          if (root.cut_slot >= start.position.slot) co_return std::nullopt;
+          co_return MissingFrom(store_,
+                                name + " is named by a start, but is missing from the store");
+        }
+        CO_ASSIGN_OR_RETURN(tails_[name], std::move(tail));
+      }
+      std::ranges::copy_if(tails_[name], std::back_inserter(path),
+                           [this](const Record& record) { return record.position.slot > cut_; });
+    }
+    path.push_back(std::move(start));
+  }
+  co_return path;
+}
+
 Status Tailer::Follow(std::vector<Record> starts) {
   if (!starts.empty() && starts.front().position.slot <= confirmed_) {
     return MakeError(ErrorCode::kCorrupt,
@@ -382,7 +411,9 @@ Status Tailer::Follow(std::vector<Record> starts) {
     const auto [epoch, slot] = held.record.position;
     const auto later = std::ranges::upper_bound(
         starts, slot, {}, [](const Record& start) { return start.position.slot; });
-    return epoch != (later == starts.begin() ? epoch_ : later[-1].position.epoch);
+    if (later == starts.begin()) return epoch != epoch_ || held.record.rebuilt_for;
+    return epoch != later[-1].position.epoch || (held.record.rebuilt_for != later[-1].rebuilt_for &&
+                                                 !PLANTED_BUG("late_record_kept_over_tail"));
   };
   if (const auto first = std::ranges::find_if(unconfirmed_, is_left_out);
       first != unconfirmed_.end()) {
@@ -451,7 +482,11 @@ Task<Result<std::vector<Bytes>>> Tailer::StampUnconfirmed() {
   std::vector<std::pair<LogPosition, Future<Result<Bytes>>>> gets;
   gets.reserve(unconfirmed_.size());
   for (const auto& [record, read_at] : unconfirmed_) {
-    gets.emplace_back(record.from(), store_.Get(NameOf(cluster_, record), options));
+    // A tail was durable before its start was written.
+    if (record.rebuilt_for) continue;
+    LogPosition from = record.from();
+    if (record.tail) from.slot = std::max(record.tail->first, cut_ + 1);
+    gets.emplace_back(from, store_.Get(NameOf(cluster_, record), options));
   }
   std::vector<Bytes> stamps;
   for (const auto& [position, get] : gets) {
@@ -484,7 +519,12 @@ Slot Tailer::last_batch() const {
   return slot;
 }
 
-bool Tailer::ConfirmOwn(const Record& start) {
+bool Tailer::ConfirmOwn(const Record& start, std::span<const Record> rebuilt) {
+  // If the tailer has read on, it may hold a late record that the tail replaces.
+  if (!rebuilt.empty() && next_ != rebuilt.front().position && next_ != start.next()) return false;
+  for (const Record& record : rebuilt) {
+    if (next_ == record.position) Append(record);
+  }
   if (next_ == start.from()) Append(start);
   if (next_ != start.next()) return false;
   confirmed_ = start.position.slot;
@@ -493,6 +533,11 @@ bool Tailer::ConfirmOwn(const Record& start) {
 }
 
 void Tailer::Append(Record record) {
+  Hold(std::move(record));
+  EnterStartedEpochs();
+}
+
+void Tailer::Hold(Record record) {
   next_ = record.next();
   const bool trusted = PLANTED_BUG("unconfirmed_record_applied") && record.start() == nullptr;
   const Instant now = Now();
@@ -500,14 +545,12 @@ void Tailer::Append(Record record) {
   confirmed_ = std::max(confirmed_, trusted ? record.position.slot : record.confirmed);
   tail_.lease.OnConfirmed(std::min(confirmed_, record.position.slot));
   unconfirmed_.push_back({std::move(record), now});
-  EnterStartedEpochs();
 }
 
 void Tailer::EnterStartedEpochs() {
-  if (starts_.empty() || starts_.front().from() != next_) return;
-  Record start = std::move(starts_.front());
-  starts_.pop_front();
-  Append(std::move(start));
+  for (; !starts_.empty() && starts_.front().from() == next_; starts_.pop_front()) {
+    Hold(std::move(starts_.front()));
+  }
 }
 
 void Tailer::Complete(const Record& delivered) {
@@ -534,7 +577,7 @@ void Tailer::Deliver() {
       failure_ = delivered.error();
       return;
     }
-    epoch_ = record.position.epoch;
+    if (std::exchange(epoch_, record.position.epoch) != record.position.epoch) tails_.clear();
     tail_.confirmed_at = Now();
     delivered_panel_ = record.panel;
     delivered_latches_ = record.latches;

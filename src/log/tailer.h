@@ -77,8 +77,8 @@ class Tailer {
   Task<Result<std::vector<Bytes>>> StampUnconfirmed();
 
   // Delivers this node's own start, and all before it. Its gate has been found open since it was
-  // written. False if the tailer must first read on.
-  bool ConfirmOwn(const Record& start);
+  // written. `rebuilt` is its tail. False if the tailer must first read on.
+  bool ConfirmOwn(const Record& start, std::span<const Record> rebuilt = {});
 
   // The records that have been read and not delivered.
   const std::deque<Unconfirmed>& unconfirmed() const { return unconfirmed_; }
@@ -159,12 +159,17 @@ class Tailer {
                              Extent reached_then);
   Task<Result<Record>> ReadListed(LogPosition position);
   Task<Result<Found>> OnMissing(Instant asked_at, Extent reached_then);
-  // Takes the starts that lead on from `epoch_`, and forgets the records that they leave out.
+  // Puts each start's rebuilt records before it. Unset if a checkpoint has replaced some.
+  Task<Result<std::optional<std::vector<Record>>>> WithTails(std::vector<Record> starts);
+  // Takes the starts that lead on from `epoch_`, with their tails, and forgets the records that
+  // they leave out.
   Status Follow(std::vector<Record> starts);
   // Forgets the unconfirmed records from this one on.
   void GoBackTo(LogPosition position);
   void EnterStartedEpochs();
+  // The second enters no epoch that starts after the record.
   void Append(Record record);
+  void Hold(Record record);
   void Deliver();
   void Complete(const Record& delivered);
 
@@ -180,14 +185,16 @@ class Tailer {
   std::optional<Latches> delivered_latches_;
   std::optional<Latch> first_turnstile_;  // While it is down, the cluster has had no leader.
   LogPosition next_;
+  Slot cut_;  // Where it was restarted.
   Slot confirmed_;
   // By roots and listings. They confirm no record, since it may lie beyond a seal.
   Extent reached_;
   LogPosition stored_;  // A record ahead that the store is known to have.
   Tail tail_;
   Pushes pushes_;
-  std::deque<Unconfirmed> unconfirmed_;  // Contiguous, up to `next_`.
-  std::deque<Record> starts_;            // Those ahead of `next_`.
+  std::deque<Unconfirmed> unconfirmed_;               // Contiguous, up to `next_`.
+  std::deque<Record> starts_;                         // Those ahead of `next_`, with their tails.
+  std::map<std::string, std::vector<Record>> tails_;  // By name, until their starts are delivered.
   std::map<Slot, Record> ahead_;
   size_t ahead_bytes_ = 0;
   int64_t read_ahead_ = 1;

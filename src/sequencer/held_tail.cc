@@ -20,7 +20,8 @@ void HeldTail::Add(HeldBatch batch, std::vector<SeatEntry> entries, bool may_pre
 
 // A leader whose looks succeed while its creates hang must not go on for ever (H9).
 bool HeldTail::has_holders() const {
-  return bytes_ <= tuning_.unrecorded_bytes && tail_.size() - held_ <= kMostUnconfirmed &&
+  return !backed_up_ && bytes_ <= tuning_.unrecorded_bytes &&
+         tail_.size() - held_ <= kMostUnconfirmed &&
          (tail_.empty() || Now() < tail_.front().at + kLongestVouching) && handlers_.entrust({});
 }
 
@@ -54,7 +55,8 @@ std::optional<HeldBatch> HeldTail::TakeHeld() {
   return next.batch;
 }
 
-void HeldTail::OnRecorded(Slot slot) {
+void HeldTail::OnRecorded(Slot slot, bool backed_up) {
+  backed_up_ = backed_up;
   confirmed_ = slot;
   for (; !tail_.empty() && tail_.front().batch.end.slot <= slot; tail_.pop_front()) {
     const HeldBatch& batch = tail_.front().batch;

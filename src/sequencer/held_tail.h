@@ -42,8 +42,9 @@ class HeldTail {
 
   // The next batch to confirm, if the panel holds it. It then counts as confirmed.
   std::optional<HeldBatch> TakeHeld();
-  // The record at this slot has been confirmed, and with it each batch that ends there.
-  void OnRecorded(Slot slot);
+  // The record at this slot has been confirmed, and with it each batch that ends there. If the
+  // log is `backed_up`, the store works but falls behind, and batches go at its pace meanwhile.
+  void OnRecorded(Slot slot, bool backed_up);
 
   // The last batch that ends at or before this slot.
   Timestamp ClosedBy(Slot slot) const;
@@ -74,6 +75,7 @@ class HeldTail {
   size_t held_ = 0;
   size_t offered_ = 0;
   size_t held_bytes_ = 0;
+  bool backed_up_ = false;
   PanelId holders_;
   Slot confirmed_;
   Timestamp recorded_ts_;

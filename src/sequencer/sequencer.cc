@@ -427,7 +427,7 @@ void Sequencer::OnConfirmed(const Confirmation& confirmation) {
   HearStore();
   handlers_.on_confirmed(confirmation, newest.first, newest.second);
   for (; count > 0; --count) ForgetOldest();
-  tail_.OnRecorded(slot);
+  tail_.OnRecorded(slot, writer_.is_backed_up());
   reserve_.SetUnapplied(UnrecordedBytes());
   reserve_.SetLastSlot(slot);
   if (confirmation.record.handover) ending_ = "it handed over";

@@ -57,7 +57,9 @@ Timestamp Reached(const Store& store, const View& view) {
 
 // What the new clock says at `view.applied_by`.
 ClusterTime Origin(const Store& store, const View& view) {
-  const Timestamp reached = Reached(store, view);
+  Timestamp reached = Reached(store, view);
+  // No timestamp that a lost write may have had is used again (H9).
+  for (const TimeSpan& lost : view.state->lost_tails) reached = std::max(reached, lost.until);
   const Duration behind = reached - (view.applied_ts() + Elapsed(view.applied_by, Now()));
   if (behind <= 0s) return view.applied;
   REACHED(view.heard.time ? "clock.handover_made_up" : "clock.cold_start_step");

@@ -20,3 +20,10 @@ def on_image(image, point, *command, options="defaults"):
     if not result.stdout.startswith("mounted"):
         pytest.skip(f"cannot mount an image here: {result.stderr}")
     return result
+
+
+def after_a_boot(tmp_path, name):
+    """Put before a command, this shows it a new boot id, in a namespace of its own."""
+    (tmp_path / name).write_text(name)
+    script = f'mount --bind {tmp_path / name} /proc/sys/kernel/random/boot_id && exec "$@"'
+    return ["unshare", "--mount", "sh", "-c", script, "sh"]

@@ -52,7 +52,7 @@ TEST(LogFormat, RecordGivesBackEachOfItsBatches) {
                                          {Encode(Batch{.closed = {{8}}, .cut = true})}};
   const Record record = RecordOf({{1, 2}, {5}}, pieces);
   EXPECT_EQ(Hex(Encode(record)),
-            "0102050000000000100700000000000000080000000001000001050000010800");
+            "0102050000000000100700000000000000080000000001000001080000010800000000");
   const Result<Record> read = UnsealRecord({1}, record.position, SealRecord({1}, record));
   ASSERT_TRUE(read.ok());
   BatchAssembler assembler;

@@ -17,8 +17,8 @@ def serve_command(binary: Path | str, /, *words: str, **options: object) -> list
 
 
 class LocalNode:
-    """One `varve serve` on loopback, run under `prefix`. `options` and `binary` may be changed
-    between runs."""
+    """One `varve serve` on loopback, run under `prefix`. That, `options` and `binary` may be
+    changed between runs."""
 
     def __init__(
         self,
@@ -37,11 +37,11 @@ class LocalNode:
         self.options: dict[str, object] = {"name": name, "listen": self.address, **options}
         self.binary = BINARY
         self.process: Process | None = None
-        self._prefix = prefix
+        self.prefix = prefix
 
     def launch(self) -> None:
         """Does not wait for it to serve. It dies with the thread that calls this."""
-        command = [*self._prefix, *serve_command(self.binary, **self.options)]
+        command = [*self.prefix, *serve_command(self.binary, **self.options)]
         # In the caller's group, a paused node would get SIGHUP if the caller's shell exited. In a
         # session of its own, Linux would give it as much CPU as the store and all tests together.
         self.process = spawn(command, self.log_file, process_group=0)

@@ -14,6 +14,8 @@ namespace varve {
 namespace {
 
 constexpr Duration kDiskPatience = 1s;
+// Even a narrow link carries this within a candidate's patience.
+constexpr size_t kTailPageBytes = 256 * kKiB;
 constexpr Duration kLedgerInterval = 1s;
 // A leader asks several times a second, and a machine that dies closes no link.
 constexpr Duration kLongestIdle = 1min;
@@ -87,7 +89,7 @@ bool Deputy::Take(Caller& caller, const Bytes& message) {
 Task<> Deputy::AnswerSlowly(Caller& caller, ToDeputy request) {
   DeputyAnswer answer;
   if (const auto* dismiss = std::get_if<DismissPanel>(&request)) {
-    if (IsSound(dismiss->panel)) answer = co_await DismissHere(node_, dismiss->panel);
+    if (IsSound(dismiss->panel)) answer = co_await DismissHere(node_, *dismiss, kTailPageBytes);
   } else if (std::holds_alternative<AskForDate>(request)) {
     answer.store_date = co_await ReadStoreDate(*node_.environment.storage.store);
   } else {
@@ -122,6 +124,19 @@ void Deputy::Answer(Caller& caller, DeputyAnswer answer) const {
   caller.link->Send(Encode(answer));
 }
 
+Task<Done> AddTail(SeatLog& log, DismissPanel request, size_t page_bytes, DeputyAnswer& answer) {
+  SeatTail tail =
+      co_await log.Seal(request.panel, request.tail_after).OrAt(Now() + kDiskPatience, {});
+  std::vector<SeatEntry> all = std::exchange(tail.entries, {});
+  size_t bytes = 0;
+  for (size_t i = request.entries_known; i < all.size() && bytes < page_bytes; ++i) {
+    bytes += tail.entries.emplace_back(std::move(all[i])).part.bytes.size();
+  }
+  answer.tail = std::move(tail);
+  answer.tail_entries = all.size();
+  co_return {};
+}
+
 }  // namespace
 
 Task<Status> EnterLedger(NodeShared& node) {
@@ -135,8 +150,12 @@ Task<> StayInLedger(NodeShared& node) {
   for (;; co_await Sleep(kLedgerInterval)) std::ignore = co_await EnterLedger(node);
 }
 
-Task<DeputyAnswer> DismissHere(NodeShared& node, Panel panel) {
+Task<DeputyAnswer> DismissHere(NodeShared& node, DismissPanel request, size_t page_bytes) {
+  const Panel& panel = request.panel;
   DeputyAnswer answer{.yes = node.oath.Dismiss(panel)};
+  if (SeatLog* const log = node.environment.seat_log; log != nullptr && panel.durable) {
+    co_await AddTail(*log, request, page_bytes, answer);
+  }
   Ledger* const ledger = node.environment.ledger;
   if (answer.yes || ledger == nullptr) co_return answer;
   const Instant deadline = Now() + kDiskPatience;

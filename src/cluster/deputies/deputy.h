@@ -15,7 +15,8 @@ Task<Status> EnterLedger(NodeShared& node);
 Task<> StayInLedger(NodeShared& node);
 
 // Gives up this process's seat. If it has none, says what its ledger shows of the seats' holders.
-Task<DeputyAnswer> DismissHere(NodeShared& node, Panel panel);
+// For a durable panel it adds about `page_bytes` of its tail.
+Task<DeputyAnswer> DismissHere(NodeShared& node, DismissPanel request, size_t page_bytes);
 
 // Answers the leaders and candidates that dial PeerService::kDeputy. Run it on the `proofs`
 // executor. It ends only with that.

@@ -124,7 +124,8 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
     const Member leader = node_.shared.self.may_lead ? node_.shared.self : Member{};
     campaign_.emplace(*storage_.store, storage_.cluster, node_.roots, tailer_, leader.name,
                       leader.peer_address,
-                      std::bind_front(&Dismissal::BehindClosedGate, &dismissal_));
+                      std::bind_front(&Dismissal::BehindClosedGate, &dismissal_),
+                      std::bind_front(&Dismissal::Recover, &dismissal_));
     campaign_->NoteDismissed(dismissal_.dismissed());
   }
   Status done = kOk;
@@ -213,7 +214,7 @@ Task<bool> Candidate::DismissBeforeClaim() {
   const LogPosition end = tailer_.next();
   const std::optional<Panel> panel = tailer_.last_panel();
   if (!panel) co_return true;
-  const bool dismissed = co_await dismissal_.BeforeClaim(*panel);
+  const bool dismissed = co_await dismissal_.BeforeClaim(*panel, end);
   co_return dismissed&& tailer_.next() == end;
 }
 

@@ -26,6 +26,9 @@ struct AskToVouch {
 struct DismissPanel {
   Panel panel;
   OptionalFields optional_fields;
+  // A durable panel's tail is wanted beyond this slot, less so many entries.
+  Slot tail_after;
+  uint64_t entries_known = 0;
 };
 
 // From a follower that cannot read the store's date itself.
@@ -60,6 +63,9 @@ struct DeputyAnswer {
   std::optional<uint64_t> held;
   // It may be given a durable seat.
   bool keeps_log = false;
+  // For a durable panel: a page of this node's tail, and how many entries that has in all.
+  std::optional<SeatTail> tail;
+  uint64_t tail_entries = 0;
 };
 
 }  // namespace varve

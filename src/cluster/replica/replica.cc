@@ -156,6 +156,7 @@ Status Replica::Apply(const Record& record, Instant read_at) {
     }
     before = batch.closed.ts;
   }
+  if (record.start() != nullptr) RETURN_IF_ERROR(EndEpoch(record));
   applied_slot_ = record.position.slot;
   if (!batches.empty() || record.start() != nullptr) confirmed_at_close_.reset();
   view_.leased = record.lease > 0s;
@@ -188,6 +189,25 @@ Status Replica::Apply(const Record& record, Instant read_at) {
   }
   // The record of a batch that is damaged will bring it again.
   std::ignore = ApplyHeld();
+  return kOk;
+}
+
+// What this node has shown its clients cannot be taken back, so only a new process may go on (H9).
+Status Replica::EndEpoch(const Record& start) {
+  if (view_.applied_ts() > recorded_ts_ && !PLANTED_BUG("lost_tail_kept_in_memory")) {
+    const Error lost = MakeError(
+        ErrorCode::kCorrupt,
+        "the writes after timestamp {} are lost, though this node has applied them up to {}: epoch "
+        "{} was begun without the disks that held them. Start this node again",
+        recorded_ts_, view_.applied_ts(), start.position.epoch.number);
+    environment_.on_fatal(lost);
+    return lost;
+  }
+  if (start.lost_until > recorded_ts_) {
+    auto state = std::make_shared<ClusterState>(*view_.state);
+    state->lost_tails.push_back({recorded_ts_ + 1us, *start.lost_until});
+    view_.state = std::move(state);
+  }
   return kOk;
 }
 

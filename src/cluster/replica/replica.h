@@ -89,6 +89,8 @@ class Replica {
   };
 
   Status Apply(const Record& record, Instant read_at);
+  // Fails if the start leaves out a batch that has been applied. Notes any loss that it names.
+  Status EndEpoch(const Record& start);
   // Applies the held batches whose turn has come.
   Status ApplyHeld();
   // The newest undated batch that ends at or before this slot.

@@ -10,7 +10,7 @@ import pytest
 import redis
 from availability.test_deputies import Panel
 from harness import PATIENCE, varve, wait_until
-from images import on_image, with_image
+from images import after_a_boot, on_image, with_image
 from minio_server import BUCKET, running_minio
 
 
@@ -316,13 +316,6 @@ def test_a_cluster_and_an_image_of_its_disk_do_not_both_take_writes(start_cluste
     cluster.add_node(prefix=with_image(image, point))
     original.resume()
     expect_one_cluster(cluster.nodes)
-
-
-def after_a_boot(tmp_path, name):
-    """Put before a command, this shows it a new boot id, in a namespace of its own."""
-    (tmp_path / name).write_text(name)
-    script = f'mount --bind {tmp_path / name} /proc/sys/kernel/random/boot_id && exec "$@"'
-    return ["unshare", "--mount", "sh", "-c", script, "sh"]
 
 
 def in_a_container(name):

@@ -66,7 +66,7 @@ class Dismissing : public DeputiesTest {
     other().Put("k", "new");
   }
 
-  Result<std::optional<Panel>> RunTakeOver(Assurances given = {}) {
+  Result<std::optional<PassedOver>> RunTakeOver(Assurances given = {}) {
     const std::unique_ptr<Store> store = cluster_.store().Connect(cluster_.outside());
     TaskScope scope;
     return Pending(cluster_, Start(scope, TakeOver(*store, cluster_.cluster_id(), given))).get();

@@ -126,6 +126,7 @@ TEST(Proofs, WaitForTheBatchesThatNoRecordHoldsYet) {
 }
 
 TEST_F(Holding, TheEndOfTheLogInTheStoreProvesNothing) {
+  const SimStore::Trap no_election(cluster_.store(), {StoreOp::kCreate, "epochs/"}, Fate::kHold);
   const SimStore::Trap hang(cluster_.store(), Creates("log/", leader()), Fate::kHold);
   cluster_.RunFor(300ms);
   other().Isolate();

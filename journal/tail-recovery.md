@@ -1,0 +1,72 @@
+# Getting a durable panel's tail back
+
+## The problem
+
+With `durability deputies` a write is acknowledged once three disks have it, and the store gets it 100 ms later, or after a stall up to 30 s later.
+A trial had shown the gain, 3 ms for a commit against 166, but had no recovery: any failover lost the last writes. An earlier model of one epoch
+left out a second epoch, the choice of a start, records that land out of order, torn tails and failed syncs.
+
+## Where the tail goes
+
+| Option | Verdict |
+| --- | --- |
+| The candidate writes the missing records under the old epoch's names | The old leader's own creates may still land, with other bytes (L2). |
+| The tail is inside the start | Starts are never deleted, so user data would stay for ever. With latches a start is also copied into a pledge. |
+| The tail is the new epoch's first record | No new kind of object. But nodes resend their undecided writes as soon as they apply a start (W4), so each write in the tail would apply twice. |
+| One object of batches, applied with the start | A cut in the tail would have no slot from which a node could read on. |
+| **One object of rebuilt records of the old epoch, just before the start** | Each entry on a seat has its slot, so cuts keep theirs. Nothing after the tailer knows that a record was rebuilt. |
+
+The last rebuilt record may hold fewer batches than the one that the old leader sent, and that one may land at any time. It can never be confirmed, since
+the slot before it was found missing behind a closed gate. So the tailer drops it as it drops any record beyond a seal.
+
+The object's name ends in a random number. A campaign may find the end of the log twice, and get different tails for one slot.
+It lies in `log/`, so collection needed only to know the suffix.
+
+## The seat's files
+
+| Option | Verdict |
+| --- | --- |
+| One growing file, rewritten now and then | A sync took 0.4 to 0.7 ms in a growing file, and 0.2 to 0.4 in one that had been written before (the trial's figures). |
+| A ring of fixed size | It must hold the longest stall, so each node would write over 64 MiB of zeros at its first start. Small groups are padded, so no size is sure to be enough. |
+| **Two halves of 4 MiB that take turns** | The writer moves to the other half only once the store has all that it holds. In a stall it just goes on, and the file grows. |
+
+A group is one write and one `fdatasync`, and the next begins only when that has ended. So any later sound group proves that an earlier one had been synced, which tells damage from a torn tail
+without a commit mark. Groups are padded to 4 KiB, so that a torn write cannot touch one that was synced. Damage to the very last group looks like an old disk, and is covered as one is.
+
+The list of processes is a third file, and not the ledger. A ledger speaks only in the very file that it was written to, so a directory that was copied to a new machine would be worthless.
+And a ledger that outlived its halves would call an empty tail whole.
+
+## Every disk, or most
+
+Two of three disks are enough if at most one is old. All three are enough if at least one is current, and a node cannot tell an old disk from a current one.
+Snapshots are usually taken of all machines at once, and restored for some, so the stronger rule was kept.
+
+Its price is that a crash of all three with one disk lost needs an operator. At first `takeover --accept-loss` would then have thrown away two good copies, since it reaches only the store.
+
+| Option | Verdict |
+| --- | --- |
+| `takeover` dials the seats | It would need the peers' password and certificates. |
+| `takeover --log-dir`, once for each directory | The operator must copy directories between machines during an outage, and loses writes by forgetting to. |
+| **A node that is stuck for 2 s leaves its disk's tail in the store** | Nothing to remember. It also serves disks that came back at new addresses: with all three deposits, a plain `takeover` loses nothing. |
+
+After a reboot of all three, a candidate still waits 32 s (D4). The model shows no need for that while one disk is current, but the wait is all that protects reads if all three are images.
+
+## What is refused after a loss
+
+The lost span runs from the last batch that was kept to the later of the store's and the operator's dates once the panel has lapsed, plus any known lead of the cluster's clock and 2 s.
+It has a list of its own in the state. The span of a restore could not be shared, since a second loss would have replaced the first.
+If the cluster's clock was stepped forward inside the lost tail, later timestamps of that tail are not covered.
+
+## The model
+
+`model/seats.pml` has two seats, a leader in each of two epochs, and up to two candidates.
+
+| Search | States | In CI |
+| --- | --- | --- |
+| One candidate, two batches, two records in any order | 2.2 million | Yes |
+| The same with one record and failed syncs | 0.5 million | Yes |
+| Two candidates and two leaders, one batch each | 0.2 million | Yes |
+| The same with a record each | 15 million | No: it takes a minute. It held. |
+
+Twenty-three variants that each lack one rule fail. Its first counterexample was its own: two candidates shared the count of old disks, so each could meet a different one.
+It leaves out liveness, dates, split batches, cuts and collection, which the simulator has.
