@@ -17,6 +17,8 @@ A test sends every command of the table as a user with prefixes, and fails if th
 and two users would get different answers at one timestamp.
 
 **Cost.** A request loads one atomic number, to see whether the users have changed, and compares a role. Keys are compared only for a user with prefixes.
+Under pipelined `GET`s from memory, `perf` put 0.18 to 0.24% of a node's samples in the two checking functions with no users (three runs), and 1.0% for a user
+with three prefixes (two runs). That leaves out the inlined load and `memcmp`, and the machine was busy.
 
 ## Pins and tokens
 
