@@ -122,6 +122,7 @@ WITHOUT_KEYS = """
 """
 FOR_ALL_KEYS = """
     SCAN 0; SCAN 0 MATCH app*; SCAN 0 MATCH */1; RANGE LATEST; RANGE LATEST FROM app/;
+    RANGE LATEST WHERE a = 1; CHANGES -1s;
     RANGE LATEST TO app/9 REV; DIGEST LATEST; SLOWLOG GET; SCANPOSITION 1;
     DBSIZE; CHECKPOINT; STEPDOWN; UPGRADE 4;
     CHANGES LATEST; CHANGES LATEST FROM app/
@@ -187,6 +188,21 @@ def test_exec_is_refused_if_a_right_went_after_the_commands_were_queued(node, lo
     change([node], app={"role": "read"})
     assert word(watcher("EXEC")) == "NOPERM"
     assert watcher("MGET", "app/1", "app/n", "shared/1") == [b"ours", None, None]
+
+
+def test_a_reader_moves_only_the_cursors_that_bear_its_name(log_in):
+    boss, viewer, app, _ = map(log_in, USERS)
+    assert boss("CURSOR", "SET", "billing", "LATEST") == "OK"
+    for db in (viewer, app):
+        assert word(db("CURSOR", "SET", "billing", "LATEST")) == "NOPERM"
+        assert word(db("CURSOR", "DEL", "billing")) == "NOPERM"
+    assert word(viewer("CURSOR", "SET", "audit:reviewer", "LATEST")) == "NOPERM"
+    assert viewer("CURSOR", "SET", "audit:viewer", "LATEST") == "OK"
+    assert (
+        viewer("CURSOR", "DEL", "audit:viewer") == app("CURSOR", "SET", "app/c", "LATEST") == "OK"
+    )
+    assert [name for name, _ in app("CURSOR", "LIST")] == [b"app/c"]
+    assert [name for name, _ in viewer("CURSOR", "LIST")] == [b"app/c", b"billing"]
 
 
 def test_pins_and_tokens_are_each_users_own(log_in):
@@ -332,7 +348,11 @@ def test_the_python_client_and_the_tools_take_a_user(node, tmp_path):
 
 def test_a_user_has_only_its_own_cursors_and_a_waiting_feed_loses_a_withdrawn_prefix(node, log_in):
     app, viewer = log_in("app"), log_in("viewer")
-    assert app("CURSOR", "SET", "app/c", "LATEST") == viewer("CURSOR", "SET", "c", "LATEST") == "OK"
+    assert (
+        app("CURSOR", "SET", "app/c", "LATEST")
+        == viewer("CURSOR", "SET", "c:viewer", "LATEST")
+        == "OK"
+    )
     assert [name for name, _ in app("CURSOR", "LIST")] == [b"app/c"]
     app.send(frame("CHANGES", node.call("NOW"), "PREFIX", "shared/", "BLOCK", 0))
     wait_until(lambda: node.info()["blocked_clients"] == 1, "the feed to wait")

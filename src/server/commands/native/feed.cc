@@ -97,10 +97,20 @@ Status CheckName(const Call& call) {
   return call.client.user().CheckKey(call.request[2]);
 }
 
+// A consumer whose cursor is moved misses changes, so a reader may move none but its own.
+Status CheckMayMove(const Call& call) {
+  RETURN_IF_ERROR(CheckName(call));
+  const User& user = call.client.user();
+  if (user.role >= UserRole::kWrite || call.request[2].ends_with(":" + user.name)) return kOk;
+  return MakeError(ErrorCode::kNoPerm,
+                   "user {} has the role read, so the names of its cursors must end in {}",
+                   Quoted(user.name), Quoted(":" + user.name));
+}
+
 Task<Status> RunCursorSet(Call call) {
   if (call.request.size() < 4) co_return WrongArity("cursor|set");
   CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 4, 4));
-  CO_RETURN_IF_ERROR(CheckName(call));
+  CO_RETURN_IF_ERROR(CheckMayMove(call));
   CO_ASSIGN_OR_RETURN(const When when, ParseWhen(call.request[3]));
   Session& session = call.client.session;
   const Instant deadline = Now() + kAnswerTimeout;
@@ -116,7 +126,7 @@ Task<Status> RunCursorSet(Call call) {
 Task<Status> RunCursorDel(Call call) {
   if (call.request.size() < 3) co_return WrongArity("cursor|del");
   CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 3, 3));
-  CO_RETURN_IF_ERROR(CheckName(call));
+  CO_RETURN_IF_ERROR(CheckMayMove(call));
   const MoveCursor removal =
       WithDeadline(MoveCursor{std::string(call.request[2])}, ending.deadline);
   Session& session = call.client.session;
