@@ -55,6 +55,22 @@ The proofs thread, the protocol thread and the two that send the log's requests 
 A slice gives no larger share, so on the full machine the proofs thread still waits half as long as it runs. Nor does it help while the host has the core: with 1.1 cores taken, 163 vouches a second were late.
 To make the serving threads nicer was not tried. A thread cannot take that back without a privilege, and they would yield to every other program too.
 
+## Batches for peers
+
+A serving thread already pauses for up to 0.4 ms, to take many connections at once. The proofs and sharing threads now do so too, once 15 links are busy, and posts do not end their pauses. These are single runs at the peak.
+
+| Cores | Shared | With pauses | Copied | With pauses |
+| --- | --- | --- | --- | --- |
+| The leader's proofs | 0.61 | 0.53 | 0.82 | 0.73 |
+| A follower's sharing | 0.51 | 0.47 | 0.19 | 0.19 |
+| The leader's protocol, which was paused too | 0.46 | 0.47 | 0.55 | 0.57 |
+| Reads' p99, in ms | 60 | 61 | 22 | 16 |
+
+The protocol thread gained nothing, and does not pause. Its followers gather their writes instead: each sent a packet at every turn of its serving thread, though the log takes a record only every 25 ms.
+Packets are now a 32nd of a commit's time apart, and at most 4 ms. With eight nodes and 12,000 writes a second on four busy cores, the leader's protocol took 0.23 and 0.24 of a core against 0.27 and 0.28. The writes' p50 was 137 twice, against 139 and 135.
+
+There, 45% of the vouches were for the deadlines of writes. Those could share the reads' vouches, which was not tried.
+
 ## What is left
 
 | Of a follower's serving thread, copied, at the peak | Share |

@@ -68,7 +68,7 @@ Task<> Upstream::SendUntilBroken() {
       // That is more than all undecided writes can take, so the link is clogged with expired ones
       // (W7).
       Break();
-    } else if (const Instant due = NextProbeTime(); now < due && held_forwards_.empty()) {
+    } else if (const Instant due = NextSendTime(); now < due) {
       co_await wake_.WaitUntil(std::min(due, heard_at_ + silence_limit));
     } else {
       SendForwards();
@@ -96,6 +96,11 @@ bool Upstream::BreakIfStale() {
 Instant Upstream::NextProbeTime() const {
   return prober_.Due(behind() ||
                      (feed_->relayed() && Now() < forwarded_at_ + tuning_.probes.verdict_time));
+}
+
+Instant Upstream::NextSendTime() const {
+  if (held_forwards_.empty()) return NextProbeTime();
+  return std::min(NextProbeTime(), forwarded_at_ + node_.forwarder.gate().spacing());
 }
 
 void Upstream::SendForwards() {

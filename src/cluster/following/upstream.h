@@ -42,6 +42,7 @@ class Upstream {
   Task<> DialLoop(std::string address);
   Task<> SendUntilBroken();
   Instant NextProbeTime() const;
+  Instant NextSendTime() const;
   void SendForwards();
   void Hold(Forward forward);
   void Send(const ToLeader& message);
@@ -73,7 +74,8 @@ class Upstream {
   Instant pushed_since_ = kLongAgo;
 
   Instant forwarded_at_ = kLongAgo;
-  std::vector<Bytes> held_forwards_;  // Only until SendUntilBroken has checked the link.
+  // Until their packet is due, and SendUntilBroken has checked the link.
+  std::vector<Bytes> held_forwards_;
   Signal wake_;
   TaskScope tasks_;
 };

@@ -79,6 +79,8 @@ class WriteGate {
   // ---- On a follower.
 
   const LinkWindow& link_window() const { return link_window_; }
+  // The least time between two packets of commands to the leader.
+  Duration spacing() const { return window_.spacing(); }
   // The link has carried all that was sent until the link window's count was `mark`.
   void OnCarried(uint64_t mark, Duration least_round_trip);
   // Unless the leader says that its links are backed up, a late push is put down to distance.

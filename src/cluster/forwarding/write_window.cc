@@ -17,6 +17,7 @@ void WriteWindow::OnVerdict(const Trip& trip, Instant now) {
   if (trip.to_judge < -tuning_.queue_time) return;
   const Duration own = std::max<Duration>(trip.to_verdict + trip.verdict_to_push, 1us);
   const Duration total = own + trip.push_delay;
+  to_verdict_ = trip.to_verdict;
   earlier_to_judge_ = trip.earlier_to_judge;
   to_judge_ = std::clamp<Duration>(trip.to_judge, 0s, trip.to_verdict);
   const Duration gap = Elapsed(std::exchange(verdict_at_, now), now);

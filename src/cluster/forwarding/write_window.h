@@ -44,6 +44,10 @@ class WriteWindow {
   // trips that did not overlap, so that a single stall does not raise it.
   Duration time_to_judge() const { return std::min(to_judge_, earlier_to_judge_); }
 
+  // How long after one packet of commits the next may wait, to share the leader's work on it. That
+  // is too little to show beside a commit's time, or to be taken for a queue.
+  Duration spacing() const { return std::min(to_verdict_ / 32, tuning_.queue_time / 25); }
+
   // Call for each commit that is sent. While commits queue, it moves open_at() so as to spread the
   // window over a round trip. Otherwise a whole window would share one record, be freed at once,
   // and go out as a burst again.
@@ -51,7 +55,7 @@ class WriteWindow {
   void OnVerdict(const Trip& trip, Instant now);
   void OnNewLink() {
     distance_.Forget();
-    to_judge_ = earlier_to_judge_ = spread_ = {};
+    to_judge_ = earlier_to_judge_ = to_verdict_ = spread_ = {};
   }
 
   // Whether to refuse a surplus commit that has been held this long. That happens only after waits
@@ -76,6 +80,7 @@ class WriteWindow {
   Instant open_at_ = kLongAgo;
   Duration to_judge_{};
   Duration earlier_to_judge_{};
+  Duration to_verdict_{};
   QueueGauge distance_;  // Of `to_judge`.
   Instant verdict_at_ = kLongAgo;
   Duration stall_{};  // The longest recent wait during which no verdict came at all.
