@@ -13,9 +13,13 @@ Cost: none
 | Way | Fix |
 | --- | --- |
 | It was the distance between the batch's two bounds. A leap of the wall clock moves only the lower one, so the distance came out negative (two seeds). | The wait is kept by itself, from the monotonic clock. |
-| `Forget` joined the disputed lines below the horizon, and kept the first one's hold. A hold can reach past the horizon (one seed). | The joined line keeps the hold that ends last. |
-| `MakeRoom` joined two in the same way. No seed showed that, but a test did. | The same |
+| `Forget` joined the disputed lines below the horizon, and kept the first one's hold. A hold can reach past the horizon (one seed). | The line whose hold ends last stays apart. To give its hold to the joined line claimed it for earlier commits too. |
+| `MakeRoom` joined two in the same way. No seed showed that, but a test did. | The joined line keeps the hold that ends last. |
 
-The leap itself is not added to the hold, though it may be a freeze. Ages read the hold too, and a step of the clock would make them that much too old. So a freeze during a dispute is still a [known limit](../../docs/known-issues.md#clocks-are-wrong-together-or-a-write-was-under-way).
+The leap itself is not added to the hold, though it may be a freeze. Ages read the hold too, and a step of the clock would make them that much too old.
 
-**Tests.** `Dispute.KeepsALateCommitHidden...` in `tests/time`. Both fail without the fix.
+**A fourth way** came up in another seed. A leader whose clock was in dispute was frozen with it for 3 s over a held record, logged that batch as prompt, and died 6 ms later. Such a leader logs no reading of its wall clock,
+so its successor saw no leap, and took its word. To void every such word refused ages after a plain restart, which four scenarios forbid. The successor now compares the store's dates for the records with the leader's own clock,
+and puts the batches in doubt if the last record landed over 0.5 s later than that explains. A shorter freeze than the store's dates can show is still a [known limit](../../docs/known-issues.md#clocks-are-wrong-together-or-a-write-was-under-way).
+
+**Tests.** `Dispute.KeepsALateCommitHidden...` in `tests/time`, which both fail without the fix, and `Dispute.PutsABatchInDoubt...`.

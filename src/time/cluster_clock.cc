@@ -106,13 +106,13 @@ ClusterClock::ClusterClock(Store& store, const View& view)
   }
   if (std::ranges::any_of(batches, &UndatedBatch::has_commits)) {
     readings_.Inherit(batches, {});  // For a cut that comes before the listing.
-    listing_.Spawn(Inherit(std::move(batches)));
+    listing_.Spawn(Inherit(std::move(batches), span_from_.ts));
   }
 }
 
 // If this node read these batches late, as after every node was down, only the store knows when
 // they were written.
-Task<> ClusterClock::Inherit(UndatedBatches batches) {
+Task<> ClusterClock::Inherit(UndatedBatches batches, Timestamp began) {
   const std::string after = RecordName({batches.front().epoch, batches.front().slot});
   const Instant deadline = Now() + kListingPatience;
   std::map<std::string, std::optional<Timestamp>> dates;
@@ -134,6 +134,7 @@ Task<> ClusterClock::Inherit(UndatedBatches batches) {
     break;
   }
   for (UndatedBatch& batch : batches) batch.landed = dates[RecordName({batch.epoch, batch.slot})];
+  DoubtUnloggedFreezes(batches, resolution + RoundingDoubt(store_), began);
   readings_.Inherit(batches, resolution + RoundingDoubt(store_), by_store);
   dater_.Inherit(std::move(batches));
 }

@@ -71,6 +71,21 @@ TEST(Dispute, KeepsALateCommitHiddenOnceItsLineIsJoinedToOthers) {
   }
 }
 
+TEST(Dispute, PutsABatchInDoubtIfTheStoreShowsAFreezeBeforeItsLeadersLastRecord) {
+  const auto doubts = [](Duration freeze, Duration resolution) {
+    UndatedBatches batches{
+        {.closed = {kStart}, .has_commits = false, .landed = kStart + 1h},
+        {.closed = {kStart + 10ms}, .landed = kStart + 1h + 10ms + freeze},
+        {.closed = {kStart + 20ms}, .has_commits = false, .landed = kStart + 1h + 20ms + freeze}};
+    DoubtUnloggedFreezes(batches, resolution, kStart + 9s);
+    return batches[1].in_doubt_until;
+  };
+  EXPECT_EQ(doubts(3s, 1s), kStart + 9s);
+  EXPECT_EQ(doubts(600ms, 0s), kStart + 9s);
+  EXPECT_EQ(doubts(1s, 1s), std::nullopt);
+  EXPECT_EQ(doubts(0s, 0s), std::nullopt);
+}
+
 TEST(Dispute, ThatEndsAllowsForDriftSinceItBegan) {
   Timeline timeline{.spans = {{kStart, kStart + 1s}}};
   timeline.Add({kStart + 200s, kStart + 201s, {-1s, 10s}, {-2s, -1900ms}});

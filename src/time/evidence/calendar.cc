@@ -99,14 +99,8 @@ Duration Blur(std::span<const Line> lines) {
   return blur;
 }
 
-// For a line that takes the place of these disputed ones. No date may show it before all of them.
-void KeepLastHold(std::span<const Line> lines, Line& joined) {
-  const Line last = std::ranges::max(lines, {}, [](const Line& line) {
-    return line.held > 0s ? line.anchor + line.held : Timestamp{};
-  });
-  if (last.held == 0s) return;
-  joined.anchor = last.anchor;
-  joined.held = last.held;
+Timestamp HeldUntil(const Line& line) {
+  return line.held > 0s ? line.anchor + line.held : Timestamp{};
 }
 
 // Gives up the fewest dates that it can. To drop a line would leave them to the timeline, which is
@@ -115,7 +109,10 @@ void MakeRoom(std::vector<Line>& lines) {
   const auto both_disputed = [](const Line& a, const Line& b) { return a.disputed && b.disputed; };
   if (const auto twin = std::ranges::adjacent_find(lines, both_disputed); twin != lines.end()) {
     twin[1].blur = Blur({twin, 2});
-    KeepLastHold({twin, 2}, twin[1]);
+    if (HeldUntil(twin[0]) > HeldUntil(twin[1])) {
+      twin[1].anchor = twin->anchor;
+      twin[1].held = twin->held;
+    }
     twin[1].from = twin->from;
     lines.erase(twin);
     return;
@@ -337,13 +334,18 @@ void Calendar::Forget(Timestamp horizon) {
   if (lines.empty()) return;
   const auto first = std::find_if(lines.begin(), lines.end() - 1, is_spare);
   const auto end = std::find_if_not(first, lines.end() - 1, is_spare);
-  if (first == end) return;
-  if (std::any_of(first, end, [](const Line& line) { return line.blur > 0s; })) {
-    first->blur = Blur({first, end});
-  }
-  KeepLastHold({first, end}, *first);
-  first->until = end[-1].until;
-  lines.erase(first + 1, end);
+  const auto join = [this](auto from, auto to) {
+    if (from == to) return;
+    if (std::any_of(from, to, [](const Line& line) { return line.blur > 0s; })) {
+      from->blur = Blur({from, to});
+    }
+    from->until = to[-1].until;
+    lines.erase(from + 1, to);
+  };
+  // But a hold can reach past the horizon, so the one that ends last begins another.
+  const auto held = std::ranges::max_element(first, end, {}, HeldUntil);
+  join(held, end);
+  join(first, held);
 }
 
 }  // namespace varve

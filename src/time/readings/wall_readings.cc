@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "base/executor.h"
 #include "base/limits.h"
@@ -144,6 +145,25 @@ bool TellsOfConfirmation(const UndatedBatch& last, const UndatedBatch& batch) {
   const Duration leap =
       last.stamping->lead + last.closed.gained - (before->lead + batch.closed.gained);
   return leap <= Tolerance(last.closed.steady() - batch.closed.steady());
+}
+
+void DoubtUnloggedFreezes(UndatedBatches& batches, Duration resolution, Timestamp until) {
+  const auto lead = [](const UndatedBatch& batch) { return *batch.landed - batch.closed.steady(); };
+  std::map<int64_t, Duration> least_leads;  // By epoch.
+  std::optional<Epoch> doubted;
+  for (UndatedBatch& batch : batches) {
+    const UndatedBatch& last =
+        *std::ranges::find(batches | std::views::reverse, batch.epoch, &UndatedBatch::epoch);
+    if (!batch.landed || !last.landed) continue;
+    Duration& least = least_leads.try_emplace(batch.epoch.number, lead(batch)).first->second;
+    least = std::min(least, lead(batch));
+    const bool may_hide = !StampingOf(batch) && lead(last) - least > kLongestUnderWay + resolution;
+    // A date that shows a batch shows all earlier ones too.
+    if (!batch.has_commits || !((may_hide && batch.changes_rows) || doubted == batch.epoch))
+      continue;
+    doubted = batch.epoch;
+    batch.in_doubt_until = until;
+  }
 }
 
 WallReading WallReading::Take() {
