@@ -92,6 +92,7 @@ describes it as it is now.
 - [Migrating a log to format 3](migration.md)
 - [Optional fields, and upgrades that roll](rolling-upgrades.md)
 - [Only the release before this one runs beside it](old-releases.md)
+- [Keys for S3 that expire](s3-keys.md)
 
 ## Load and the network
 
@@ -107,6 +108,7 @@ describes it as it is now.
 - [Outlasting things that hang](hangs.md)
 - [Peer links always use TLS](peer-links.md)
 - [Riding out trouble at the store](riding-out-trouble.md)
+- [Overload on a distant store, and what waking costs](overload-and-waking.md)
 
 ## Clients and tools
 
@@ -119,6 +121,10 @@ describes it as it is now.
 - [What makes a second slow](worst-second.md)
 - [Import, export, the Python client and the package](tools-and-python.md)
 - [What `import` guesses about a CSV file](csv-guesses.md)
+- [Counters in commits and transactions](counters.md)
+- [Expiry](expiry.md)
+- [Filters](filters.md)
+- [Users, roles and prefixes](users.md)
 
 ## Speed and scale
 

@@ -29,6 +29,12 @@ groups:
         annotations:
           summary: The store refuses the node's key.
           description: Give it a new one, or the permission that its log names.
+      - alert: VarveKeyNotRenewed
+        expr: increase(varve_store_key_failures[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The node cannot renew its key for the store.
+          description: Mend the source that its log names, before the key expires.
       - alert: VarveStoreRefusesWrites
         expr: varve_store_refuses{value!=""}
         for: 15s
