@@ -58,7 +58,13 @@ ends first frees a request. The requests are sent ahead on several connections, 
 
 docs/filters.md has the times, from four cores of a machine whose load was 70 to 130. One connection examined 1.5 to 1.8 million rows a second with `RANGE`.
 Split twelve ways, ten million took 1.8, 2.8 and 2.8 s, and in a second trial 2.3 and 3.6 s. Splitting added no CPU: the nodes used 5.6 s in all, or 6.8 s when the
-machine was busiest, and the client under 0.2 s. So those times are set by the four cores.
+machine was busiest, and the client under 0.2 s. So those times are set by the four cores. On a quiet machine of 32, with three fresh clusters:
+
+| Ten million rows | Seconds |
+| --- | --- |
+| One connection | 5.56, 7.41, 7.05 |
+| `parallel=6` | 1.82, 1.88; 1.96, 2.01; 2.05, 1.95 |
+| `parallel=12` | 1.18, 1.17; 1.18, 1.19; 1.20, 1.23 |
 
 Two connections kept 32 filtered pages each in a pipeline, while eight others read one key at a time from the same node. Three runs of each:
 
