@@ -112,7 +112,7 @@ def run(options: argparse.Namespace, nodes: list[LocalNode], db: varve.Client) -
         assert "verdict" in json.loads(bench.communicate()[0])
     db.checkpoint()
     until = db.now()
-    for node in nodes:
+    for node in nodes[-2:]:
         with varve.connect(node.address) as other:
             report("varve changes", other, lambda: print_all(node.address, since))  # noqa: B023
     report("Python, 16,000 a page", db, lambda: catch_up(db, since, until, 16_000, False))
