@@ -62,7 +62,9 @@ def send(node: LocalNode, number: signal.Signals) -> None:
 
 
 @contextlib.contextmanager
-def cluster(count: int, store: str | None = None) -> Iterator[list[LocalNode]]:
+def cluster(
+    count: int, store: str | None = None, keep_logs: bool = False
+) -> Iterator[list[LocalNode]]:
     with tempfile.TemporaryDirectory() as name, contextlib.closing(Ports()) as ports:
         directory = Path(name)
         store = store or str(directory / "store")
@@ -74,6 +76,8 @@ def cluster(count: int, store: str | None = None) -> Iterator[list[LocalNode]]:
         ]
         try:
             for node in nodes:
+                if keep_logs:
+                    node.options["log_dir"] = directory / f"{node.name}-log"
                 node.launch()
             yield nodes
         finally:

@@ -27,7 +27,8 @@ constexpr Duration kTrashLookInterval = 15s;
 Task<Result<Settings>> FetchSettings(client::Client& client) {
   CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call({"CONFIG", "GET", "*"}));
   client::ReplyReader reader(reply.view());
-  std::map<std::string_view, std::string_view> values = {{kDeputiesSetting, "0"}};
+  std::map<std::string_view, std::string_view> values = {{kDeputiesSetting, "0"},
+                                                         {kDurabilitySetting, "store"}};
   for (size_t left = reader.Array() / 2; left > 0; --left) {
     const std::string_view name = reader.Text();
     values[name] = reader.Text();
@@ -39,6 +40,7 @@ Task<Result<Settings>> FetchSettings(client::Client& client) {
     CO_ASSIGN_OR_RETURN(settings.*spec.field, ParseDuration(values[spec.name]));
   }
   CO_ASSIGN_OR_RETURN(settings.deputies, ParseDeputies(values[kDeputiesSetting]));
+  CO_ASSIGN_OR_RETURN(settings.durability, ParseDurability(values[kDurabilitySetting]));
   co_return settings;
 }
 

@@ -69,6 +69,10 @@ Task<Result<Target>> Rig::Start() {
       .environment = {"VARVE_ACCEPT_NO_JOURNAL=yes"},
       .floor = options_.floor};
   if (options_.trust_clock) options.serve_arguments.emplace_back("--trust-clock");
+  if (options_.durable) {
+    options.init_arguments.emplace_back("--durability=deputies");
+    options.with_log_directories = true;
+  }
   if (options_.floor) options.serve_arguments.clear();
   options.serve_arguments.push_back(fmt::format("--threads={}", options_.node_threads));
   CO_ASSIGN_OR_RETURN(cluster_, co_await LocalCluster::Start(options));
@@ -87,6 +91,7 @@ Json Rig::Describe(const Scenario& scenario) const {
                                     options_.nodes, options_.node_threads);
   if (options_.trust_clock && !options_.floor) cluster += " --trust-clock";
   if (options_.deputies > 0) cluster += fmt::format(" and {} deputies", options_.deputies);
+  if (options_.durable) cluster += ", with --durability deputies";
   Json setting = {{"machine", DescribeMachine()}, {"cluster", cluster}};
   if (options_.floor) return setting;
   const uint64_t data = (scenario.rows * Dataset::kMeanShipmentBytes) +

@@ -28,6 +28,7 @@ struct RigOptions {
   Duration checkpoint_interval = 30s;
   Duration lease = 1s;
   uint32_t deputies = 0;
+  bool durable = false;  // As with `--durability deputies`.
   uint64_t cache_memory_bytes = kGiB;
   uint64_t cache_disk_bytes = 0;
   size_t node_threads = 0;  // Zero to share out the cores.

@@ -203,6 +203,7 @@ void AddRigOptions(CLI::App& group, bench::RigOptions& rig) {
   group.add_flag("--keep", rig.keep, "Leave that directory, with the store and the logs");
   group.add_flag("--trust-clock", rig.trust_clock, "As for `varve serve`");
   AddDeputiesOption(group, rig.deputies);
+  AddDurabilityOption(group, rig.durable);
   group.add_option("--store", rig.store_url, "Another store, such as s3://bucket/prefix")
       ->type_name("URL");
   AddDuration(group, "--store-delay", rig.store_delay, "Added to each store request");
@@ -244,7 +245,8 @@ Status Complete(const CLI::App& command, BenchOptions& options) {
   if (!given("--document-share") && given("--documents") && scenario.documents == 0) {
     scenario.document_share = 0;
   }
-  if (!given("--deputies")) options.rig.deputies = DefaultDeputies(options.rig.store_url);
+  if (!given("--deputies"))
+    options.rig.deputies = DefaultDeputies(options.rig.store_url, options.rig.durable);
   scenario.reads_per_s *= options.rate_factor;
   scenario.writes_per_s *= options.rate_factor;
   scenario.store_round_trip += options.rig.store_delay;

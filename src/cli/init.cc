@@ -18,6 +18,7 @@ struct InitOptions {
   StoreOptions store;
   Settings settings;
   std::string cache_directory;
+  bool durable = false;
   bool if_needed = false;
   bool for_trial = false;
   bool wait = false;
@@ -68,10 +69,11 @@ Task<Status> Init(Store& store, InitOptions options) {
     co_return co_await KeepCluster(store, options.store.url);
   }
   CO_RETURN_IF_ERROR(made);
-  fmt::print("Made cluster {:016x} in {}: retention {}, checkpoint interval {}, lease {}{}.\n",
+  fmt::print("Made cluster {:016x} in {}: retention {}, checkpoint interval {}, lease {}{}{}.\n",
              identity.id.value, options.store.url, FormatDuration(settings.retention),
              FormatDuration(settings.checkpoint_interval), FormatDuration(settings.lease),
-             settings.deputies > 0 ? fmt::format(", deputies {}", settings.deputies) : "");
+             settings.deputies > 0 ? fmt::format(", deputies {}", settings.deputies) : "",
+             IsDurable(settings) ? ", durability deputies" : "");
   co_return kOk;
 }
 
@@ -81,6 +83,7 @@ Action DefineInit(CLI::App& command) {
   auto options = std::make_shared<InitOptions>();
   AddStoreOption(command, options->store.url)->required();
   AddSettingOptions(command, options->settings);
+  FromEnvironment(AddDurabilityOption(command, options->durable));
   command.add_flag("--if-needed", options->if_needed,
                    "Succeed if the store holds a cluster. Make one only in a bucket");
   // For `varve up` and the benchmarks, which make their own directories. --help leaves it out.
@@ -92,7 +95,8 @@ Action DefineInit(CLI::App& command) {
   command.add_flag("--wait", options->wait, "Wait for a store that is down, as serve does");
   return [options, &command]() -> Status {
     if (command.count("--deputies") == 0)
-      options->settings.deputies = DefaultDeputies(options->store.url);
+      options->settings.deputies = DefaultDeputies(options->store.url, options->durable);
+    if (options->durable) options->settings.durability = Durability::kDeputies;
     options->store.create_directory = options->may_make();
     options->store.may_be_unmounted = !options->may_make();
     const auto store = OpenStore(options->store);

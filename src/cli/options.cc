@@ -82,11 +82,22 @@ CLI::Option* AddDeputiesOption(CLI::App& command, uint32_t& deputies) {
   return AddParsed(command, "--deputies", deputies,
                    "How many followers vouch for fresh reads in the store's place", ParseDeputies)
       ->type_name("N")
-      ->default_str("2 on S3, or else 0");
+      ->default_str("2 on S3 or with --durability deputies, or else 0");
 }
 
-uint32_t DefaultDeputies(std::string_view store_url) {
-  return store_url.starts_with("s3://") ? 2 : 0;
+uint32_t DefaultDeputies(std::string_view store_url, bool durable) {
+  return store_url.starts_with("s3://") || durable ? 2 : 0;
+}
+
+CLI::Option* AddDurabilityOption(CLI::App& command, bool& durable) {
+  const auto parse = [](const std::string& text) -> Result<bool> {
+    ASSIGN_OR_RETURN(const Durability durability, ParseDurability(text));
+    return durability == Durability::kDeputies;
+  };
+  return AddParsed(command, "--durability", durable, "Where a write is before it is acknowledged",
+                   parse)
+      ->type_name("store|deputies")
+      ->default_str("store");
 }
 
 CLI::Option* FromEnvironment(CLI::Option* option) {

@@ -28,7 +28,9 @@ CLI::Option* AddStoreOption(CLI::App& command, std::string& url);
 void AddSettingOptions(CLI::App& command, Settings& settings);
 CLI::Option* AddDeputiesOption(CLI::App& command, uint32_t& deputies);
 // What a new cluster has without that option. A look at a directory is quicker than a vouch.
-uint32_t DefaultDeputies(std::string_view store_url);
+uint32_t DefaultDeputies(std::string_view store_url, bool durable);
+// Sets `durable` if the value is `deputies`.
+CLI::Option* AddDurabilityOption(CLI::App& command, bool& durable);
 
 // Lets an option such as --cache-dir come from VARVE_CACHE_DIR.
 CLI::Option* FromEnvironment(CLI::Option* option);

@@ -60,6 +60,14 @@ void NoteSlowReads(const client::Info& leader, ClusterReport& report) {
   }
 }
 
+void NoteSlowCommits(const client::Info& leader, ClusterReport& report) {
+  if (leader.Text("varve_durability") != "deputies") return;
+  if (leader.Text("varve_commit_proof") == "deputies") return;
+  report.notes.emplace_back(
+      "writes wait for the store, in spite of `durability deputies`. That takes deputies, a store "
+      "with room, and a --log-dir on a sound disk at the leader and at each deputy");
+}
+
 std::vector<std::string> Split(const std::string& text, char separator) {
   return absl::StrSplit(text, separator, absl::SkipEmpty());
 }
@@ -88,6 +96,7 @@ void NoteLimits(const NodeReport& node, std::vector<std::string>& notes) {
 
 void NoteLeadersView(const client::Info& leader, ClusterReport& report) {
   NoteSlowReads(leader, report);
+  NoteSlowCommits(leader, report);
   for (const std::string& name : Split(leader.Text("varve_gone_nodes"), ',')) {
     report.notes.push_back(name + " has left in the last 10 minutes");
   }

@@ -141,6 +141,9 @@ Status LocalCluster::Launch(size_t node) {
   if (!options_.floor) {
     arguments.push_back("--store=" + store_url());
     arguments.push_back(CacheOption(options_, node));
+    if (options_.with_log_directories) {
+      arguments.push_back("--log-dir=" + (options_.directory / name(node) / "log").native());
+    }
   }
   std::ranges::copy(options_.serve_arguments, std::back_inserter(arguments));
   ASSIGN_OR_RETURN(processes_[node], ChildProcess::Start(options_.program, arguments,

@@ -31,6 +31,8 @@ struct LocalClusterOptions {
   // How to reach nodes that `serve_arguments` gave a password or a certificate.
   std::string password;
   TlsContextPtr tls;
+  // Gives each node a --log-dir in its folder.
+  bool with_log_directories = false;
   // Runs `varve floor` in place of `varve serve`, with no store.
   bool floor = false;
   std::filesystem::path program = "/proc/self/exe";

@@ -73,7 +73,7 @@ Status ChangeSetting(Settings& settings, std::string_view name, Duration value) 
   }
   return MakeError(ErrorCode::kInvalid,
                    "{} is not a setting; they are retention, checkpoint-interval, lease, "
-                   "cursor-retention and deputies",
+                   "cursor-retention, deputies and durability",
                    Quoted(name));
 }
 

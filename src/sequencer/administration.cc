@@ -54,6 +54,9 @@ Result<Receipt> Administration::Change(const Configure& command, ClusterTime now
   if (std::ranges::count(command.changes, kCursorRetentionSetting, &SetSetting::name) > 0) {
     RETURN_IF_ERROR(RequireFormat4(state_.format, kCursorRetentionSetting));
   }
+  if (command.durability == Durability::kDeputies) {
+    RETURN_IF_ERROR(RequireFormat4(state_.format, "durability deputies"));
+  }
   ASSIGN_OR_RETURN(state_.settings, Changed(state_.settings, command));
   return Receipt{now.ts};
 }

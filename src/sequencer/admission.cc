@@ -44,6 +44,7 @@ void Admission::Rejoin(ClusterTime now) {
   for (; !aside_.empty(); aside_.pop_front()) {
     Entry& first = aside_.front();
     if (!first.is_dated() && first.proposal.steady_deadline >= now.steady()) return;
+    REACHED("admission.stood_aside");
     const auto count = standing_aside_.find({first.proposal.id.origin, first.proposal.session});
     if (--count->second == 0) standing_aside_.erase(count);
     queue_.push_back(std::move(first));

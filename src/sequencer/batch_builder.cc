@@ -29,13 +29,16 @@ bool BatchBuilder::UnconfirmedChangesRows() const {
   return ChangesRows(open_) || std::ranges::any_of(in_flight_, ChangesRows, &Sent::batch);
 }
 
+Duration BatchBuilder::CreateSpacing() const {
+  return std::max(create_time_ / tuning_.sequencer.overlapping_creates,
+                  std::min(create_time_, tuning_.sequencer.overlap_from));
+}
+
 Instant BatchBuilder::SealTime(const Pace& pace) const {
   if (open_bytes_ >= window_.batch_bytes()) return kLongAgo;
   const bool idle = pace.held ? in_flight_.empty() : pace.records_in_flight == 0;
-  const Duration create_time = pace.held ? 0s : create_time_;
   // Spread the creates in flight evenly, so that a write never waits long for the next one.
-  const Duration share = std::max(create_time / tuning_.sequencer.overlapping_creates,
-                                  std::min(create_time, tuning_.sequencer.overlap_from));
+  const Duration share = pace.held ? 0s : CreateSpacing();
   if ((!open_.verdicts.empty() && !pace.sparing) || open_.checkpoint || wanted_ || pace.has_news) {
     const int64_t few = tuning_.sequencer.nodes_per_spacing;
     const int64_t nodes = std::clamp(pace.nodes, few, few * tuning_.sequencer.most_spacings);

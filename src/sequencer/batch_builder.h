@@ -58,6 +58,8 @@ class BatchBuilder {
 
   // The sealed batches that are not yet confirmed, oldest first.
   const std::deque<Sent>& in_flight() const { return in_flight_; }
+  // How far apart to start creates that overlap, so that they are spread evenly.
+  Duration CreateSpacing() const;
   // A record's create took this long.
   void OnCreated(Duration took) { create_time_ += (took - create_time_) / 8; }
   // The batches that were closed up to then are in the store, or on the panel's disks.

@@ -22,6 +22,8 @@ Counter held_batches("held_batches", "Batches that this node has confirmed by it
 // A leader whose log has stalled for this long beyond its lease steps down.
 constexpr Duration kStallPatience = 5s;
 constexpr size_t kMostStalledBytes = 64 * kMiB;
+// A record that has been on its way for this long shows a stall, and no queue.
+constexpr Duration kStalledAfter = 1s;
 constexpr Duration kWarningInterval = 10s;
 // The judge's index of recent writes is sized for a few full records of small rows.
 constexpr size_t kRecordBytesPerBucket = 48;
@@ -226,7 +228,12 @@ Instant Sequencer::Admit() {
     return Instant::max();
   }
   reserve_.SetUnapplied(UnrecordedBytes());
-  if (!reserve_.Covers()) return Instant::max();
+  if (!reserve_.Covers()) {
+    // A store that has stalled takes no filler either, and a panel's commits do not wait for it.
+    if (!IsHeld()) return Instant::max();
+    const Instant stalled_at = writer_.oldest_attempt().value_or(Now()) + kStalledAfter;
+    if (Now() < stalled_at) return stalled_at;
+  }
   if (Now() < throttle_.open_at()) return throttle_.open_at();
   const size_t bytes_before = batches_.open_bytes();
   while (batches_.has_room()) {
@@ -300,7 +307,10 @@ Instant Sequencer::RecordTime() const {
   const Instant due =
       record_sent_at_ + std::min(tuning.record_interval, Heartbeat(state_.settings.lease));
   const std::optional<Instant> waiting_since = tail_.WaitingSince(*open - 1);
-  return waiting_since ? std::min(due, *waiting_since + tuning.seat_patience) : due;
+  // On a slow store, followers that read the log there could not keep up with more records.
+  const Duration spacing = writer_.in_flight() > 0 ? batches_.CreateSpacing() : 0s;
+  return std::max(record_sent_at_ + spacing,
+                  waiting_since ? std::min(due, *waiting_since + tuning.seat_patience) : due);
 }
 
 void Sequencer::SendRecord() {
@@ -438,6 +448,7 @@ void Sequencer::OnConfirmed(const Confirmation& confirmation) {
 
 void Sequencer::ConfirmHeld() {
   while (const std::optional<HeldBatch> held = tail_.TakeHeld()) {
+    REACHED("sequencer.confirmed_by_panel");
     held_batches.Add();
     batches_.OnDurable(held->closed, Now());
     confirmed_ = {batches_.in_flight().front().batch.closed,

@@ -181,7 +181,12 @@ void AddProofs(const Node& node, const View& view, Section& varve) {
   }
   varve.Add("varve_read_proof", proof, "What this node's fresh reads wait for");
   varve.Add("varve_reads_slowed_by", slowed_by, "Why that is the store, in spite of deputies");
-  varve.Add("varve_commit_proof", "store", "What the cluster's commits wait for");
+  const Settings& settings = view.state->settings;
+  const bool held =
+      IsDurable(settings) && view.panel && view.panel->durable && !view.state->store_full;
+  varve.Add("varve_commit_proof", held ? "deputies" : "store",
+            "What the cluster's commits wait for");
+  varve.Add("varve_durability", DurabilityOf(settings), "The setting `durability`");
   const auto deputies =
       view.panel ? std::span(view.panel->seats).subspan(1) : std::span<const Panel::Seat>();
   varve.Add("varve_deputies", NamesOf(deputies, ","), "The deputies that the log names");

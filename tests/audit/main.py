@@ -33,6 +33,7 @@ def parse_options() -> argparse.Namespace:
     add("--seed", type=int, default=random.randrange(10**6), help="default: a random one")
     add("--serve", default="", metavar="OPTIONS", help="more options for each `varve serve`")
     add("--deputies", type=int, default=0, metavar="N", help="the cluster's deputies")
+    add("--durability", choices=["store", "deputies"], default="store", help="as for `varve init`")
     add("--freeze", type=float, default=record.Settings.freeze, help="seconds that a freeze lasts")
     add("--fill", action="store_true", help="keep the directory in memory, and fill it up")
     add("--keep", type=Path, metavar="DIR", help="record in this new directory, and keep it")
@@ -64,6 +65,7 @@ def make_record(options: argparse.Namespace, folder: Path) -> None:
         seed=options.seed,
         serve_options=shlex.split(options.serve),
         deputies=options.deputies,
+        durability=options.durability,
         freeze=options.freeze,
         fill=options.fill,
     )

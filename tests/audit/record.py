@@ -58,6 +58,7 @@ class Settings:
     checkpoint_interval: float = 0.5
     lease: float = 1
     deputies: int = 0
+    durability: str = "store"
 
     @property
     def storeless_lead(self) -> float:

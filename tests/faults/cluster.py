@@ -33,6 +33,7 @@ class Cluster:
     ) -> None:
         self.nodes = nodes
         self.recorder = recorder
+        self.durable = False  # Whether nodes get a --log-dir.
         self.clocks = WallClocks(directory / "clocks", nodes)
         self._varve = varve
         self._store = store
@@ -74,6 +75,7 @@ class Cluster:
             cache_memory="16MiB",
             cache_disk="64MiB",
             threads=2,
+            **({"log_dir": self._directory / "caches" / f"{node}-log"} if self.durable else {}),
         )
         log = self._directory / f"{node}.log"
         steered = (*self.clocks.of(node), "env", f"VARVE_PAUSE_POINTS={self._pause_points(node)}")

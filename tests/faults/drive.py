@@ -50,6 +50,7 @@ def _parse_options() -> argparse.Namespace:
     add("--readers", type=int, default=200, help="reading connections")
     add("--rate", type=int, default=1500, help="their reads a second, all together")
     add("--lease", default="500ms", help="the cluster's lease")
+    add("--durability", choices=["store", "deputies"], default="store", help="as for `varve init`")
     add("--deputies", type=int, default=0, metavar="N", help="the cluster's deputies")
     add("--seconds", type=int, default=0, help="run for at least this long, and then check space")
     add("--faults", type=int, default=0, help="at least this many, and one of each kind")
@@ -149,8 +150,10 @@ async def _drive(options: argparse.Namespace, recorder: Recorder) -> None:
             options.lease,
         ),
         *("--deputies", str(options.deputies)),
+        *("--durability", options.durability),
     )
     cluster = Cluster(recorder, options.varve, url, options.out, nodes)
+    cluster.durable = options.durability == "deputies"
     nemesis = Nemesis(cluster, disk, minio, options.seed)
     if options.only:
         nemesis.keep_only(options.only)

@@ -52,6 +52,16 @@ TEST_F(Administering, SettingsChangeTogetherOrNotAtAll) {
   EXPECT_EQ(state_.settings.retention, 77s);
 }
 
+TEST_F(Administering, DeputiesKeepWritesOnlyInFormat4) {
+  state_.format = 3;
+  EXPECT_FALSE(Decide(Configure{.durability = Durability::kDeputies}).receipt.ok());
+  EXPECT_FALSE(IsDurable(state_.settings));
+  EXPECT_TRUE(Decide(Configure{.durability = Durability::kStore}).receipt.ok());
+  state_.format = 4;
+  EXPECT_TRUE(Decide(Configure{.durability = Durability::kDeputies}).receipt.ok());
+  EXPECT_TRUE(IsDurable(state_.settings));
+}
+
 TEST_F(Administering, TheFormatRisesOnlyIfAllNodesReadItAndNeverFalls) {
   state_.format = 3;
   EXPECT_CALL(census_, CheckAllRead(4))

@@ -193,6 +193,7 @@ bool Deputies::IsAwake() {
 }
 
 void Deputies::OnBroken(PanelId panel) {
+  REACHED("deputies.batch_not_held");
   const std::lock_guard lock(mutex_);
   deputation_.OnBroken(panel);
 }

@@ -40,9 +40,12 @@ class Cluster:
             *("--checkpoint-interval", f"{self.settings.checkpoint_interval * 1000:.0f}ms"),
             *("--lease", f"{self.settings.lease * 1000:.0f}ms"),
             *("--deputies", str(self.settings.deputies)),
+            *("--durability", self.settings.durability),
         ).check_returncode()
 
     def make_node(self, name: str, store_url: str, *options: str) -> Node:
+        if self.settings.durability == "deputies":
+            options = (*options, f"--log-dir={self.data / f'{name}-log'}")
         command = serve_command(
             self.settings.binary,
             *options,

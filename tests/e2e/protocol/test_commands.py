@@ -227,6 +227,7 @@ def test_settings_change_for_the_whole_cluster(cluster, connect):
     expected = {b"retention": b"90s", b"checkpoint-interval": b"250ms", b"lease": b"1s"}
     expected[b"deputies"] = b"2" if cluster.store.startswith("s3://") else b"0"
     expected[b"cursor-retention"] = b"24h"
+    expected[b"durability"] = b"store"
     assert other("CONFIG", "GET", "*") == expected
 
 

@@ -47,6 +47,18 @@ TEST_F(Holding, WritesOutlastAStallOfTheStoreWithCutsInIt) {
   cluster_.ExpectMatchesOracle();
 }
 
+TEST_F(Holding, WritesInAStallDoNotWaitForTheReserveToGrow) {
+  cluster_.store().SetStalled(true);
+  cluster_.RunFor(2s);
+  for (size_t bytes = 0; bytes < 4 * Tuning().reserve_bytes; bytes += 100 * 3 * kKiB) {
+    Commit commit;
+    for (int row = 0; row < 100; ++row) {
+      commit.ops.push_back({OpKind::kPut, Shipment(row), Bytes(std::string(3 * kKiB, 'v'))});
+    }
+    ASSERT_EQ(Outcome(leader().Submit(commit)), "OK");
+  }
+}
+
 TEST_F(Holding, APanelStopsOnceItHasNotFoundTheGateOpenForLong) {
   cluster_.store().SetStalled(true);
   cluster_.RunFor(kLongestVouching);
@@ -56,7 +68,8 @@ TEST_F(Holding, APanelStopsOnceItHasNotFoundTheGateOpenForLong) {
 TEST_F(Holding, ALeaderWhoseRecordsHangIsReplacedThoughItsLooksSucceed) {
   const SimStore::Trap hang(cluster_.store(), Creates("log/", leader()), Fate::kHold);
   const int64_t epoch = EpochOf(leader());
-  cluster_.WaitUntil([&] { return EpochOf(other()) > epoch; }, "a new leader", 40s);
+  other().Put("k", "new");
+  cluster_.WaitUntil([&] { return EpochOf(other()) > epoch; }, "a new leader", 3s);
 }
 
 class EachSeat : public DurableTest, public testing::WithParamInterface<size_t> {};

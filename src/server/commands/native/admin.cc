@@ -148,6 +148,7 @@ Task<Status> RunConfigGet(Call call) {
   for (const SettingSpec& spec : kSettingSpecs)
     offer(spec.name, FormatDuration(settings.*spec.field));
   offer(kDeputiesSetting, std::to_string(settings.deputies));
+  offer(kDurabilitySetting, std::string(DurabilityOf(settings)));
   call.reply.Map(wanted.size());
   for (const auto& [name, value] : wanted) {
     call.reply.Bulk(name);
@@ -160,13 +161,17 @@ Result<Configure> ParseChanges(const Request& request) {
   constexpr size_t kLongestWord = 64;
   ASSIGN_OR_RETURN(const Ending ending, ParseEnding(request, 4, SIZE_MAX));
   if (ending.words < 4 || ending.words % 2 != 0 ||
-      ending.words > 2 + 2 * (kSettingSpecs.size() + 1)) {
+      ending.words > 2 + 2 * (kSettingSpecs.size() + 2)) {
     return WrongArity("config|set");
   }
   Configure configure = WithDeadline(Configure{}, ending.deadline);
   for (size_t i = 2; i < ending.words; i += 2) {
     if (IsWord(request[i], kDeputiesSetting)) {
       ASSIGN_OR_RETURN(configure.deputies, ParseDeputies(request[i + 1]));
+      continue;
+    }
+    if (IsWord(request[i], kDurabilitySetting)) {
+      ASSIGN_OR_RETURN(configure.durability, ParseDurability(request[i + 1]));
       continue;
     }
     SetSetting& change =

@@ -15,6 +15,8 @@ REPLACED_WITHIN = 10
 # The docs give no figures for "at once" and "a little over one lease". These are the audit's.
 AT_ONCE = 0.5
 ABOUT_ONE_LEASE = 2
+# A durable panel still takes writes when the store has been stopped for this long.
+OUTLASTED = 25
 
 RECEIVED = attrgetter("received")
 
@@ -54,13 +56,13 @@ def _expect_refusals(e: Evidence, v: Verdict, kind: str, after: float, *whens: s
                 v.expect(request.error == "LAGGING", read)
 
 
-def _answers_to_writes(e: Evidence, kind: str) -> Iterator[tuple[Write, Request]]:
+def _answers_to_writes(e: Evidence, kind: str, after: float = 0) -> Iterator[tuple[Write, Request]]:
     """Of writes that were sent once, and answered, inside such a situation."""
     copies = [(w, copy) for w in e.writes if len(w.copies) == 1 for copy in w.copies]
     for situation in _situations(e, kind):
         for write, copy in copies:
             answered = copy.received < situation.end and copy.error not in (SILENCE, CLOSED)
-            if answered and _inside(situation, copy):
+            if answered and _inside(situation, copy, after):
                 yield write, copy
 
 
@@ -191,7 +193,13 @@ def leaderless_refuses(e: Evidence, v: Verdict) -> None:
 
 @promise()
 def stopped_store_refuses_writes(e: Evidence, v: Verdict) -> None:
-    for write, copy in _answers_to_writes(e, "store-stopped"):
+    """A durable panel instead goes on, for as long as it may vouch."""
+    held_for = e.settings.storeless_lead if e.settings.durability == "deputies" else 0
+    acks = [copy for write in e.writes for copy in write.told(Outcome.ACKNOWLEDGED)]
+    for stop in _situations(e, "store-stopped") if held_for else []:
+        late = (a for a in acks if _inside(stop, a, OUTLASTED) and a.received < stop.end)
+        v.expect(any(late), "no write was acknowledged late in", stop)
+    for write, copy in _answers_to_writes(e, "store-stopped", held_for):
         unavailable = copy.error == "UNAVAILABLE" and needs_the_store(write)
         v.expect(_fairly_refused(copy) or unavailable or _was_only_a_read(e, write, copy), copy)
 

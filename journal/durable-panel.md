@@ -1,0 +1,75 @@
+# Commits on the panel's disks
+
+## The problem
+
+On a store 25 ms away a commit is three requests in a row, and each has a long tail. [The cheapest commit that the store allows](cheapest-commit.md) still took 120 ms,
+so one key could be read and updated about seven times a second. A stall of the store stopped all writes. No change to the log's requests can cure either.
+
+With `durability deputies`, the leader and its deputies sync each batch, and the store gets it later. This entry is about the running path. [Recovery](tail-recovery.md) has its own.
+
+## Options
+
+The first three were weighed on paper or in a throw-away trial, before this was built.
+
+| Option | Verdict |
+| --- | --- |
+| A second, quick store for the log | 11 ms on a directory delayed by 2 ms. The customer must supply it, and its loss loses writes. |
+| A majority of the panel | It hides one slow disk, but the store already does. One disk that was rolled back breaks the overlap of majorities. |
+| Raft or a log service | A second election, which the simulator would not cover |
+| **Every seat, or else the store** | Chosen. Any one copy is whole, so a takeover needs one live seat, as it did before. The old path is the fallback, and nothing else is needed for a slow or lost seat. |
+
+How batches share a record:
+
+| Option | Verdict |
+| --- | --- |
+| A slot for each batch, and an object for a run of slots | Pushes and proofs would not change. But read-ahead, marks, listings, collection and `verify` all take names to be consecutive, and that is the code that keeps writes safe. |
+| A slot for each object, with a recovered tail inside the next start | A cut in that tail would have no slot to restart from. |
+| **A slot for each object, fixed when the batch is closed** | Chosen. A candidate rebuilds the same records, so a cut keeps its slot, and can take effect at once. Only proofs, lateness and pushes had to learn timestamps. |
+
+Followers are pushed a batch when the panel confirms it, and its record again later. That doubles the bytes pushed in this mode. In return the backlog, the relays' changeover
+and the repair of gaps still go by slot alone, and a batch that goes astray costs at most a record's interval. To push only a record's header was not tried.
+
+## What the design had not foreseen
+
+| Finding | Now |
+| --- | --- |
+| A record that names a new panel may not be the last that waits. Batches behind it would be on a panel that no candidate looks for. | The panel changes only in a record that holds all that it was given, and it gets no more while that waits (H4). |
+| A follower that catches up from records is always 100 to 250 ms behind the pushed batches, so none would ever follow on. | It keeps the newest until their turn. |
+| A follower may have applied batches beyond a checkpoint whose records it never got. A jump would take its View back. | It skips the records, and keeps the View. |
+| If the end of the log proves nothing, a follower that is cut off from its leader loses `RECENT`. | Each record says which slot was confirmed when its last batch was closed. A slot that was seen missing then proves freshness a record or two later, and the promise stands (H5). |
+| In a first stall, writes stopped after 20 s, at 16 MB. They were waiting for the reserve to grow, which needs the store. | They do not wait for it once a record has been on its way for 1 s. A reserve that was 128 MiB ahead would also do, but would make small stores count as full. |
+
+## Wrong guesses
+
+- **Held batches should count as the log moving,** or followers would depose a leader at the end of a stall. They then kept for 30 s a leader that alone had lost the store, while its uploads and checkpoints failed. Two seeds of the simulator showed it.
+  The knock at the store already tells the two cases apart, so a held batch now shows only that the leader lives.
+- **The order of two lines did not matter.** The judge frees a batch's bytes as it forgets it, and the reaper of expired keys then read them. A scenario of expiry caught that, and for a while it was taken for bad luck with a seed.
+
+## Results
+
+Four nodes ran a tenth of the peak for 15 s on a quiet machine of 32 cores, with their generator and `blob_server --delay-ms 25 --tail 4`:
+`varve bench harrowgate --store s3://bench/run --nodes 4 --rows 200000 --documents 500 --rate 0.1 --connections 200 --cache-disk 1GiB --checkpoint-interval 5s --retention 10s`.
+Writes carried `MAXTS`. All seats shared one disk, whose `fdatasync` took 0.12 to 0.21 ms. The modes ran in turn, and each cell has every run. No request failed, and no answer was wrong.
+The host withheld some CPU in the first run with `deputies`, whose reads of the past were as slow as its writes.
+
+| | `store` | `deputies` | Target |
+| --- | --- | --- | --- |
+| A write's p50, ms | 114, 115, 116 | 3.7, 3.0, 3.0 | 2, missed |
+| Its p99 | 197, 209, 209 | 21.8, 5.8, 5.6 | 6, met in two runs of three |
+| `LATEST`: p50 | 1.4, 1.3, 1.4 | 1.9, 1.5, 1.5 | |
+| Its p99 | 2.8, 2.7, 2.6 | 15.5, 3.5, 3.3 | |
+| A read of the past: p50 | 0.64, 0.60, 0.63 | 0.88, 0.66, 0.67 | |
+| All nodes' requests to the store a second | 417, 430, 429 | 191, 189, 193 | 150, missed |
+| Records a second | 41, 42, 42 | 10, 10, 11 | |
+| Updates a second of one key by eight clients, in `bench/durable_writes.py` | 10, 10, 10 | 467, 520, 510 | 300, met |
+| CPU seconds of the whole run | 168, 162, 164 | 233, 231, 233 | |
+
+In one run of that script on a very busy machine, the store was stopped for 25 s. None of 31,955 small writes failed, the longest took 84 ms, and the leader stayed.
+
+**The price is CPU.** Every node now wakes for over a thousand batches a second, where it had forty. The last row includes fifty times as many updates of the one key.
+
+### What is left
+
+- **A write's 3 ms.** A read of the past takes 0.65 ms, and one trip to the leader and its deputies 0.8 more. A write with `MAXTS` makes the trip to the deputies twice: for a vouch before its verdict (M1), and to be synced.
+  It also waits up to 0.5 ms for its batch to close. To let the sync stand for the vouch, a verdict would have to be taken back, which was not built.
+- **190 requests.** About 75 are for documents, which are blobs in either mode, and 15 for checkpoints. A record costs eight or nine. Records 200 ms apart would about reach 150, and double what the loss of all three disks takes.
