@@ -36,6 +36,8 @@ describes it as it is now.
 - [Who sits on a panel](seats.md)
 - [The cheapest commit that the store allows](cheapest-commit.md)
 - [A deadline that does not wait for the store](deadlines-without-the-store.md)
+- [Commits on the panel's disks](durable-panel.md)
+- [Getting a durable panel's tail back](tail-recovery.md)
 
 ## Clocks
 
@@ -125,6 +127,8 @@ describes it as it is now.
 - [Expiry](expiry.md)
 - [Filters](filters.md)
 - [Users, roles and prefixes](users.md)
+- [The change feed](change-feed.md)
+- [SCAN behind a balancer, and a count of keys](stock-tools.md)
 
 ## Speed and scale
 

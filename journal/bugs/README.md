@@ -378,6 +378,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [While clocks disagreed, a date showed a stalled write seconds too soon](disputed-line-loses-its-hold.md) | fixed | none |
 | [A store that was slow to accept connections was flooded with them](hedges-flood-store-with-connections.md) | fixed | a request that loses to its copy is still read, up to 128 KiB |
 | [A build kept the old status page](stale-status-page-in-ccache.md) | fixed | none |
+| [Three fixed seeds that the new features' draws brought up](three-seeds-after-the-features.md) | fixed | one more ballot in a handover that takes over a lease |
 | [A stuck leader kept the lead for 5 s after a flaky spell](stuck-leader-outlasts-a-flaky-spell.md) | fixed | one more counter in `Store` |
 | [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | fixed for a client that closes; no server can fix the rest | after a pause of 2.5 s, each connection's first writes wait 0.25 to 1 s, and get `LAGGING` if a close comes with them, for about as long again as the pause lasted |
 | [After a pause, a whole pipeline got UNAVAILABLE from a sound store](pause-uses-up-a-pipelines-patience.md) | fixed | after a large read has failed, the next may wait 1 s more |

@@ -247,7 +247,13 @@ void Stage::Inspect(Machine& machine) {
   }
   InspectTimeline(*view);
   const Checkpoint& checkpoint = *view->checkpoint;
-  if (!store().Read(ManifestName(checkpoint.manifest().ref))) {
+  auto& [epoch, joined_with] = joined_[&machine.process()];
+  if (epoch != view->leadership->epoch.number) joined_with = checkpoint.id();
+  epoch = view->leadership->epoch.number;
+  // A node that learns of a leader from its checkpoint has not been able to tell it anything.
+  const bool is_unknown =
+      joined_with == checkpoint.id() && checkpoint.manifest().cut.leadership.epoch.number == epoch;
+  if (!is_unknown && !store().Read(ManifestName(checkpoint.manifest().ref))) {
     history.stranded.emplace(std::pair(machine.name(), checkpoint.id()), world().now());
   }
   if (!history.cuts.empty() && checkpoint.id() < history.cuts.rbegin()->first) {

@@ -216,6 +216,17 @@ TEST_F(BallotTest, ReplacesASilentLeaderAsSoonWithAFlakyStore) {
   EXPECT_EQ(ClaimTime(250ms), 300ms);
 }
 
+TEST_F(BallotTest, WaitsAsLongAsASuccessorAskedOnlyWhileItMayLive) {
+  Read({.handover = Successor{"heir", 4s}}, 10ms);
+  EXPECT_EQ(AskTime(10ms), 1010ms);
+  Ballot& ballot = election_.OnAsked(
+      {{.number = tail_.last_claim, .holder = "heir", .named = true, .asked = 4}, kBegin + 1010ms});
+  for (const char* name : {"a", "b"}) ballot.OnAnswer(name, agrees_, kBegin + 1011ms);
+  EXPECT_NE(LookAt(1500ms), kClaiming);
+  ballot.OnAnswer("heir", kRefuses, kBegin + 1501ms);
+  EXPECT_EQ(LookAt(1502ms), kClaiming);
+}
+
 TEST_F(BallotTest, IsVoidAfterASignOfLife) {
   Ask(250ms, {{"a", agrees_}, {"b", agrees_}});
   tail_.confirmed_at = kBegin + 260ms;

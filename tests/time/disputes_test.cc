@@ -86,6 +86,22 @@ TEST(Dispute, PutsABatchInDoubtIfTheStoreShowsAFreezeBeforeItsLeadersLastRecord)
   EXPECT_EQ(doubts(0s, 0s), std::nullopt);
 }
 
+TEST(Dispute, CorrectsAClockByNoReadingFromBeforeItWasSet) {
+  const auto slow = [](Duration time, Duration more = 0s) {
+    return WallReading{kStart + time - 1min - more, Instant(time)};
+  };
+  WallReadings readings(kStart, slow(0s));
+  readings.Close(kStart, kStart, slow(0s));
+  readings.HearStore(kStart, kClockGrain, slow(0s));
+  readings.HearNodes({1min + 13ms, 1min + 90ms}, 0s, slow(10ms, 70ms));
+  Duration time = 20ms;
+  for (; time < 2s; time += 200ms) {
+    readings.HearNodes({1min - 20ms, 1min + 15ms}, 0s, slow(time));
+    readings.HearStore(kStart + time, kClockGrain, kStart + time, slow(time));
+  }
+  EXPECT_FALSE(readings.Close(kStart + time, kStart + time, slow(time)));
+}
+
 TEST(Dispute, ThatEndsAllowsForDriftSinceItBegan) {
   Timeline timeline{.spans = {{kStart, kStart + 1s}}};
   timeline.Add({kStart + 200s, kStart + 201s, {-1s, 10s}, {-2s, -1900ms}});

@@ -124,7 +124,8 @@ Duration Election::Patience(const Tail& tail, const Circumstances& given, Durati
   });
   const Duration needed =
       tail.campaigns() > 0 ? TimeToStart(given) : kRequestsToTakeOver * given.request;
-  return std::max({lease, needed, successor.time_needed}) * (1 << doublings);
+  const Duration asked_for = SuccessorDied(tail) ? 0s : successor.time_needed;
+  return std::max({lease, needed, asked_for}) * (1 << doublings);
 }
 
 // Only a runoff makes a campaign long. Claims also pile up while a panel cannot be dismissed.
@@ -146,6 +147,11 @@ bool Election::Died(const Tail& tail) const {
          ballot_->holder_gone();
 }
 
+bool Election::SuccessorDied(const Tail& tail) const {
+  return tail.campaigns() == 0 && tail.handover && ballot_ && ballot_->began() > tail.moved_at &&
+         ballot_->holder_gone();
+}
+
 Duration Election::ShortPatience(const Tail& tail, const Circumstances& given) const {
   Duration lease = std::max(given.lease_setting / 4, kLeastSilence);
   // A long lease is for a leader that may come back.
@@ -162,6 +168,11 @@ Duration Election::ShortPatience(const Tail& tail, const Circumstances& given) c
 // waits only until its peers would no longer say that they hear the leader.
 Duration Election::SilenceToAsk(const Tail& tail, const Circumstances& given) const {
   const Duration patience = ShortPatience(tail, given);
+  if (tail.campaigns() == 0 && tail.handover) {
+    // A successor may have asked for long, and died since.
+    const Duration usual = kRequestsToTakeOver * given.request;
+    return std::min(patience, std::max({given.lease_setting, kLeastSilence, usual}));
+  }
   if (!tail.has_leader()) return patience;
   const Duration unheard_by_all = HeardFor(patience * 9 / 8);  // With a margin.
   return std::clamp(std::max(given.lease_setting, kLeastSilence), unheard_by_all, patience);
@@ -187,7 +198,8 @@ Election::Step Election::ClaimingByBallot(const Tail& tail, const Circumstances&
   if (!ballot_ || ballot_->number() != tail.last_claim) return {};
   const Duration patience = ShortPatience(tail, given);
   const Duration silence = Elapsed(LastSign(tail), ballot_->began());
-  if (silence < SilenceToAsk(tail, given) && !Died(tail)) return {};
+  const Duration least = tail.has_leader() ? SilenceToAsk(tail, given) : patience;
+  if (silence < least && !Died(tail)) return {};
   // The refusals show only that this node has lost its links, if all others seem to be dead too, or
   // the leader has written since they began.
   const bool cut_off = ballot_->stands_alone() ||

@@ -105,6 +105,8 @@ class Election {
 
   // The last ballot found the leader gone.
   bool Died(const Tail& tail) const;
+  // The same of the successor that the leader has named.
+  bool SuccessorDied(const Tail& tail) const;
   Duration ShortPatience(const Tail& tail, const Circumstances& given) const;
   Duration SilenceToAsk(const Tail& tail, const Circumstances& given) const;
 

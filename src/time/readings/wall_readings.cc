@@ -262,6 +262,8 @@ void WallReadings::HearNodes(Lead lead, Duration age, WallReading now) {
 void WallReadings::Note(WallReading now) {
   const Duration passed = Elapsed(last_.at, now.at);
   const Duration leap = now.date - std::exchange(last_, now).date - passed;
+  // The others' leads over this clock were read before it moved.
+  if (std::chrono::abs(leap) > Tolerance(passed)) outvoted_by_.clear();
   if (leap < -Tolerance(passed)) Dispute();
   if (leap <= Tolerance(passed)) return;
   if (correction_) Dispute();
