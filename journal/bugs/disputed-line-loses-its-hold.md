@@ -19,7 +19,15 @@ Cost: none
 The leap itself is not added to the hold, though it may be a freeze. Ages read the hold too, and a step of the clock would make them that much too old.
 
 **A fourth way** came up in another seed. A leader whose clock was in dispute was frozen with it for 3 s over a held record, logged that batch as prompt, and died 6 ms later. Such a leader logs no reading of its wall clock,
-so its successor saw no leap, and took its word. To void every such word refused ages after a plain restart, which four scenarios forbid. The successor now compares the store's dates for the records with the leader's own clock,
-and puts the batches in doubt if the last record landed over 0.5 s later than that explains. A shorter freeze than the store's dates can show is still a [known limit](../../docs/known-issues.md#clocks-are-wrong-together-or-a-write-was-under-way).
+so its successor saw no leap, and took its word.
 
-**Tests.** `Dispute.KeepsALateCommitHidden...` in `tests/time`, which both fail without the fix, and `Dispute.PutsABatchInDoubt...`.
+| Fix | Outcome |
+| --- | --- |
+| Void every such leader's word | Ages were refused after a plain restart, which four scenarios forbid. |
+| Void it if the store's date for the epoch's last record is late by the leader's own clock | Ages left out a prompt write before a plain stall, which eight scenarios forbid. |
+| The same by the batch's own record | It missed the seed. |
+| **The leader says so,** by listing the batch as confirmed late with a delay of zero | Chosen. Release 0.4.0 takes that for a prompt batch, as it did before. |
+
+A leader that lives on dates the batch by its monotonic clock, so a freeze during a dispute is still a [known limit](../../docs/known-issues.md#clocks-are-wrong-together-or-a-write-was-under-way) there.
+
+**Tests.** `Dispute.KeepsALateCommitHidden...` in `tests/time`, which both fail without the fix, and `Dispute.LeavesASuccessorInDoubt...`.

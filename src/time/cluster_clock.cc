@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 
 #include <spdlog/spdlog.h>
 
@@ -88,11 +87,9 @@ ClusterClock::ClusterClock(Store& store, const View& view)
   std::optional<Epoch> doubted;
   for (UndatedBatch& batch : batches) {
     batch.has_commits &= batch.closed.ts > view.dated_ts;
-    const UndatedBatch& last =
-        *std::ranges::find(batches | std::views::reverse, batch.epoch, &UndatedBatch::epoch);
     // A date that shows a batch shows all earlier ones too.
     const bool shows_rows = batch.changes_rows || doubted == batch.epoch;
-    if (batch.has_commits && shows_rows && !TellsOfConfirmation(last, batch)) {
+    if (batch.has_commits && shows_rows && !TellsOfConfirmation(batches, batch)) {
       doubted = batch.epoch;
       REACHED("clock.confirmation_never_logged");
       batch.in_doubt_until = span_from_.ts;
@@ -106,13 +103,13 @@ ClusterClock::ClusterClock(Store& store, const View& view)
   }
   if (std::ranges::any_of(batches, &UndatedBatch::has_commits)) {
     readings_.Inherit(batches, {});  // For a cut that comes before the listing.
-    listing_.Spawn(Inherit(std::move(batches), span_from_.ts));
+    listing_.Spawn(Inherit(std::move(batches)));
   }
 }
 
 // If this node read these batches late, as after every node was down, only the store knows when
 // they were written.
-Task<> ClusterClock::Inherit(UndatedBatches batches, Timestamp began) {
+Task<> ClusterClock::Inherit(UndatedBatches batches) {
   const std::string after = RecordName({batches.front().epoch, batches.front().slot});
   const Instant deadline = Now() + kListingPatience;
   std::map<std::string, std::optional<Timestamp>> dates;
@@ -134,7 +131,6 @@ Task<> ClusterClock::Inherit(UndatedBatches batches, Timestamp began) {
     break;
   }
   for (UndatedBatch& batch : batches) batch.landed = dates[RecordName({batch.epoch, batch.slot})];
-  DoubtUnloggedFreezes(batches, resolution + RoundingDoubt(store_), began);
   readings_.Inherit(batches, resolution + RoundingDoubt(store_), by_store);
   dater_.Inherit(std::move(batches));
 }

@@ -46,7 +46,7 @@ class ClusterClock {
   bool HasLoggedFreezes(Timestamp dated_ts) const { return dated_ts >= frozen_ts_; }
 
  private:
-  Task<> Inherit(UndatedBatches batches, Timestamp began);
+  Task<> Inherit(UndatedBatches batches);
   Timestamp At(Instant moment) const { return origin_.ts + Elapsed(origin_at_, moment); }
   Lead StoreLead() const;
   // Reads the wall clock for a batch with these verdicts.

@@ -71,19 +71,23 @@ TEST(Dispute, KeepsALateCommitHiddenOnceItsLineIsJoinedToOthers) {
   }
 }
 
-TEST(Dispute, PutsABatchInDoubtIfTheStoreShowsAFreezeBeforeItsLeadersLastRecord) {
-  const auto doubts = [](Duration freeze, Duration resolution) {
-    UndatedBatches batches{
-        {.closed = {kStart}, .has_commits = false, .landed = kStart + 1h},
-        {.closed = {kStart + 10ms}, .landed = kStart + 1h + 10ms + freeze},
-        {.closed = {kStart + 20ms}, .has_commits = false, .landed = kStart + 1h + 20ms + freeze}};
-    DoubtUnloggedFreezes(batches, resolution, kStart + 9s);
-    return batches[1].in_doubt_until;
-  };
-  EXPECT_EQ(doubts(3s, 1s), kStart + 9s);
-  EXPECT_EQ(doubts(600ms, 0s), kStart + 9s);
-  EXPECT_EQ(doubts(1s, 1s), std::nullopt);
-  EXPECT_EQ(doubts(0s, 0s), std::nullopt);
+TEST(Dispute, LeavesASuccessorInDoubtOfAConfirmationThatALeapCameBefore) {
+  for (const Duration leap : {0s, 3s}) {
+    const auto fast = [](Duration time, Duration more) {
+      return WallReading{kStart + time + 1min + more, Instant(time)};
+    };
+    WallReadings readings(kStart - 1s, fast(0s, 0s));
+    readings.HearStore(kStart, kClockGrain, kStart + 1min, fast(0s, 0s));
+    ASSERT_FALSE(readings.Close(kStart + 1ms, kStart + 2ms, fast(2ms, 0s)));
+    readings.Confirm(fast(5ms, leap));
+    const UndatedBatches batches{{.closed = {kStart}},
+                                 {.closed = {kStart + 3ms}},
+                                 {.closed = {kStart + 6ms},
+                                  .confirmed_late = readings.TakeLateConfirmations(),
+                                  .confirmed_ts = kStart + 3ms}};
+    EXPECT_TRUE(TellsOfConfirmation(batches, batches[0]));
+    EXPECT_EQ(TellsOfConfirmation(batches, batches[1]), leap == 0s);
+  }
 }
 
 TEST(Dispute, CorrectsAClockByNoReadingFromBeforeItWasSet) {

@@ -22,8 +22,8 @@ struct Stamping {
 
 // A leader's word that it confirmed a batch over kLongestUnderWay after the close.
 struct LateConfirmation {
-  Timestamp last;  // As in its Stamping.
-  Duration delay{};
+  Timestamp last;    // As in its Stamping.
+  Duration delay{};  // Zero if a freeze may have made it late, and no Stamping shows that.
 };
 
 // What is known of one batch. A date is exact if it shows the batch from any moment between the two

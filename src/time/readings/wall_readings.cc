@@ -24,6 +24,9 @@ constexpr Duration kCutSlack = 250ms;
 constexpr size_t kCorrectionReadings = 16;
 constexpr Duration kCorrectionGrain = kClockGrain / 2;
 
+// As the delay of a LateConfirmation: the wall clock leapt meanwhile, and was in dispute.
+constexpr Duration kUntimed{};
+
 // How far two right clocks can seem to part in this time.
 Duration Tolerance(Duration time) { return kClockGrain + time / kDriftDivisor; }
 
@@ -48,7 +51,9 @@ using Delays = std::map<Timestamp, Duration>;
 Delays DelaysOf(const UndatedBatches& batches) {
   Delays delays;
   for (const UndatedBatch& batch : batches) {
-    for (const auto& [last, delay] : batch.confirmed_late) delays[last] = delay;
+    for (const auto& [last, delay] : batch.confirmed_late) {
+      if (delay != kUntimed) delays[last] = delay;
+    }
   }
   return delays;
 }
@@ -138,32 +143,23 @@ std::deque<BatchDates> Bounds(const UndatedBatches& batches, Duration resolution
 
 // A leader times a confirmation on its monotonic clock, which may have stood still if the wall
 // clock has leapt since, or has come into dispute.
-bool TellsOfConfirmation(const UndatedBatch& last, const UndatedBatch& batch) {
+bool TellsOfConfirmation(const UndatedBatches& batches, const UndatedBatch& batch) {
+  const UndatedBatch& last =
+      *std::ranges::find(batches | std::views::reverse, batch.epoch, &UndatedBatch::epoch);
+  // A word names a timestamp within its batch.
+  for (const UndatedBatch& later : batches) {
+    for (const auto& [ts, delay] : later.confirmed_late) {
+      const auto named = std::ranges::lower_bound(
+          batches, ts, {}, [](const UndatedBatch& each) { return each.closed.ts; });
+      if (delay == kUntimed && named != batches.end() && &*named == &batch) return false;
+    }
+  }
   if (batch.closed.ts > last.confirmed_ts) return false;
   const std::optional<Stamping> before = StampingOf(batch);
   if (!before || !last.stamping) return !before;
   const Duration leap =
       last.stamping->lead + last.closed.gained - (before->lead + batch.closed.gained);
   return leap <= Tolerance(last.closed.steady() - batch.closed.steady());
-}
-
-void DoubtUnloggedFreezes(UndatedBatches& batches, Duration resolution, Timestamp until) {
-  const auto lead = [](const UndatedBatch& batch) { return *batch.landed - batch.closed.steady(); };
-  std::map<int64_t, Duration> least_leads;  // By epoch.
-  std::optional<Epoch> doubted;
-  for (UndatedBatch& batch : batches) {
-    const UndatedBatch& last =
-        *std::ranges::find(batches | std::views::reverse, batch.epoch, &UndatedBatch::epoch);
-    if (!batch.landed || !last.landed) continue;
-    Duration& least = least_leads.try_emplace(batch.epoch.number, lead(batch)).first->second;
-    least = std::min(least, lead(batch));
-    const bool may_hide = !StampingOf(batch) && lead(last) - least > kLongestUnderWay + resolution;
-    // A date that shows a batch shows all earlier ones too.
-    if (!batch.has_commits || !((may_hide && batch.changes_rows) || doubted == batch.epoch))
-      continue;
-    doubted = batch.epoch;
-    batch.in_doubt_until = until;
-  }
 }
 
 WallReading WallReading::Take() {
@@ -204,9 +200,10 @@ Timestamp WallReadings::Confirm(WallReading now) {
       const Timestamp shown_from = ShownFrom(Corrected(now).date, batch.last - batch.first);
       batch.sent_by = std::max(batch.sent_by, shown_from - batch.last);
     }
-    if (back == unconfirmed_.size() && passed > kLongestUnderWay) {
-      late_.push_back({batch.last, delay});
-    }
+    if (back < unconfirmed_.size()) continue;
+    if (passed > kLongestUnderWay) late_.push_back({batch.last, delay});
+    // No Stamping will show this leap to a successor.
+    if (batch.disputed && leapt_at_ > closed_at) late_.push_back({batch.last, kUntimed});
   }
   const Timestamp closed_on = unconfirmed_.front().date;
   unconfirmed_.pop_front();

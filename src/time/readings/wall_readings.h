@@ -17,13 +17,8 @@ struct WallReading {
   Instant at;
 };
 
-// Whether the log shows when `batch` was confirmed, if its epoch ends with `last`.
-bool TellsOfConfirmation(const UndatedBatch& last, const UndatedBatch& batch);
-
-// A leader whose wall clock is in dispute logs no reading that would show a freeze. So this puts
-// its batches in doubt `until` then if its last record landed later than its own clock explains.
-// The store's dates may be early by `resolution`.
-void DoubtUnloggedFreezes(UndatedBatches& batches, Duration resolution, Timestamp until);
+// Whether the log shows when `batch`, which is one of `batches`, was confirmed.
+bool TellsOfConfirmation(const UndatedBatches& batches, const UndatedBatch& batch);
 
 // Dates each batch by the leader's own wall clock, and holds it back from the calendar until the
 // other clocks have had their chance to dispute that one (F9). A clock that both the store's and
