@@ -53,9 +53,27 @@ After a reboot of all three, a candidate still waits 32 s (D4). The model shows 
 
 ## What is refused after a loss
 
-The lost span runs from the last batch that was kept to the later of the store's and the operator's dates once the panel has lapsed, plus any known lead of the cluster's clock and 2 s.
-It has a list of its own in the state. The span of a restore could not be shared, since a second loss would have replaced the first.
-If the cluster's clock was stepped forward inside the lost tail, later timestamps of that tail are not covered.
+The lost span begins after the last batch that was kept. It has a list of its own in the state: the span of a restore could not be shared, since a second loss would have replaced the first.
+
+At first it ended 2 s after the takeover's date. That was wrong twice. The next leader's clock began ahead of every other, which refused dates, so the takeover had to wait those 2 s.
+And a model-made test on real processes stepped the nodes' clocks forward while the store was cut off: 3,878 acknowledged rows were lost beyond the span. The gap had been known, and taken for too rare to matter.
+A bound needs no clock if a panel confirms nothing that is over 30 s beyond the last batch in the store.
+
+## What the simulator found
+
+Its disks tear, fail, fill, slow down, roll back and are damaged, with one sound disk left on every panel. The first 4,300 seeds showed no loss and no wrong answer.
+
+| Finding | Seeds | Outcome |
+| --- | --- | --- |
+| A leader that alone had lost the store led for 30 s more, since its pushes counted as the log moving | 6 of 2,200 | They no longer count |
+| On a slow store, records closed faster than they landed, and a handover waited 21 s behind them | 4 of about 200 on a failing MinIO | While more wait than may be in flight, the store confirms writes |
+| The clock ran ahead after a loss | 3 of 1,500 | The wait above |
+| An age was refused just after a tail came from disks, 3 s after the crash | 2 of 2,100 | Open. No record's date bounds such a batch, so it can be neither shown nor left out. |
+
+The test of late records passed at first with its rule switched off: the new leader's first checkpoint had replaced the wrong row before anybody read it.
+
+On real processes, each seat had an ext4 image of its own, which was copied while mounted. No acknowledged write was lost.
+A cluster with the default deputies had a leader 32 s after a reboot of all three, also beside four busy loops for each core.
 
 ## The model
 

@@ -61,6 +61,8 @@ Task<Status> LoseThePanel(Stage& stage, Client& client) {
   const uint64_t changes = PanelChanges(stage);
   co_await Sleep(kSteadyTime);
   std::vector<const Write*> acknowledged;
+  // So that the power fails while syncs are under way.
+  for (Machine& machine : stage.machines) machine.seat_drive().conditions().most_latency = 10ms;
   TaskScope writer;
   writer.Spawn(KeepWriting(stage, client, acknowledged));
   co_await Sleep(stage.random().Between(0s, 8 * stage.plan.store.most_latency));

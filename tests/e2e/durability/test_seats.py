@@ -191,8 +191,9 @@ def test_only_an_operator_gives_up_a_tail(seats):
     assert kept_ts < first <= lost_ts <= last
     assert wait_until(lambda: node.call("PUT", "k", "new")) > last
     assert node.call("MGET", kept, lost) == [kept.encode(), None]
-    with pytest.raises(redis.ResponseError, match=r"TOOOLD .* were lost"):
-        node.call("GETAT", lost_ts, lost)
+    for command in (["GETAT", lost_ts, lost], ["CHANGES", lost_ts], ["PIN", lost_ts, 60]):
+        with pytest.raises(redis.ResponseError, match=r"TOOOLD .* were lost"):
+            node.call(*command)
 
 
 def test_a_node_refuses_a_log_directory_that_it_cannot_rely_on(start_cluster, tmp_path):
