@@ -51,8 +51,8 @@ endif
 $(PROMPT) $(PATIENT): | $(TIMED)
 $(PATIENT): private PREFIX_COMMAND := chrt --idle 0
 TEST_JOBS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
-# Beside the other cluster tests, MinIO gets too little of the cores to serve a crowd of reads in time.
-e2e-s3: | e2e-directory e2e-asan e2e-tsan
+# Three runs of the cluster tests at once are as many as the cores can serve promptly.
+e2e-s3: | e2e-directory
 e2e-s3: private CLUSTER_JOBS := $(shell echo $$(( ($(JOBS) + 2) / 3 )))
 unit-check unit-asan unit-tsan planted-bugs: private TEST_JOBS := $(shell echo $$(( ($(JOBS) + 7) / 8 )))
 

@@ -187,7 +187,12 @@ Every store, every test and all the linters lay in one more session, and togethe
 | Each node in a session of its own | 1.54, 2.75 | 0.22, 0.73 | 0.02, 0.05 |
 | Each in a process group of its own | 0.83, 1.18 | 0.88, 1.43 | 0.03, 0.16 |
 
-A process group keeps SIGHUP away just as well, so nodes now get that. The audits and fault runs have cores of their own, and are unchanged. That this caused the two failures is inferred: neither was reproduced.
+A process group keeps SIGHUP away just as well, so nodes now get that. The audits and fault runs have cores of their own, and are unchanged. The run on MinIO now waits only for the one on a directory. That this caused the two failures is inferred: neither was reproduced.
+
+### A port from a stored log
+
+One test of an upgrade failed because its node found "another store" at its last leader's address. The releases' stores in `tests/data` name ports that the rig had given out when they were made,
+and another test's node, on another copy of that store, had drawn the same one. The rig now takes lower ports.
 
 ### Tests that raced a clock
 
