@@ -71,6 +71,13 @@ Packets are now a 32nd of a commit's time apart, and at most 4 ms. With eight no
 
 There, 45% of the vouches were for the deadlines of writes. Those could share the reads' vouches, which was not tried.
 
+The pause that was kept differs from the one measured in one way: a post that is already waiting runs first.
+
+## All together
+
+One pair of runs, copied, at the peak, showed no gain for reads. The host took 2.2 cores from 3d1d9db4, and 1.1 from the build with every change. Their reads' p99 was 47 and 48, and 35 and 163 vouches a second were late.
+The leader's proofs took 0.67 and 0.65 of a core, and its protocol 0.51 and 0.46. No change here has had three runs each on a quiet machine, so the gains in cores are more to be trusted than those in waits.
+
 ## What is left
 
 | Of a follower's serving thread, copied, at the peak | Share |
