@@ -1,0 +1,56 @@
+# Compaction in parts
+
+**Built and tested, but not applied.** It is [a patch](patches/compaction-in-parts.patch), which goes on top of [another](patches/own-bytes.patch). It came too late for a whole run of CI.
+
+## The problem
+
+One thread of the leader writes every step of compaction, and reads nothing ahead. On a store 30 ms away that gives about 40 MB/s when its disk holds the inputs, and 9 when it does not. Flushes alone write 25 at 100,000 writes a second.
+
+## The design
+
+A step's merge is cut into *parts*, between the tables of its last run. A part is all that it takes to write some keys: tables, bounds, the horizon and the job's ticket. So the same function writes it on another thread or another node, and the step is
+still planned and committed as one. Each input is read up to 8 MiB ahead.
+
+| When | Who writes the parts |
+| --- | --- |
+| The budget allows over 40 MiB/s | Four threads of the leader |
+| Nodes [own ranges](owners.md) | Each range's owner, from its own disk. It keeps the result, so its zone copies nothing. |
+| The store is short of room, or a part's values are being moved | The leader |
+
+| Option | Verdict |
+| --- | --- |
+| Several jobs, each with its own commit | An edit replaces all the runs that it saw, so two would have to be merged. Each commit also costs every node a pickup. Not built. |
+| **One job of many parts** | Tickets, samples, the reserve and the budget stay as they are. A step lasts as long as its slowest part. |
+
+The hand-off was modelled first, in `model/merges.pml`. With three jobs it holds over 9.6 million states, and it fails without any one of six rules: the job's ticket, that ticket staying open, a link for each order, durability before the reply, a look for each
+table in the leader's own store, and that a failure is no result. The leader takes a part back from an owner that fails, is silent for 2 s, or keeps to under half its rate. Scenarios kill, freeze and stall owners and lose their tables, and catch three planted bugs.
+In 3,000 simulated seeds owners wrote parts in 134, and were passed over in 11.
+
+## What it gains
+
+A quiet machine of 32 cores ran two clusters side by side, three times for each build, in turn. Each had its own `blob_server`, set to `delay_ms=30&tail=4&connection_mb_s=90` once the rows were loaded. Rates are from the leader's `INFO`, over 48 s. No answer was wrong, and no part was taken back.
+
+```
+varve bench harrowgate --store s3://b/r --seed 7 --rows 8000000 --documents 0 --document-share 0 --scans 0 --reads 4000 --writes 100000 \
+  --retention 10s --warm-up 25s --length 50s --node-threads 2 --nodes 4 --cache-disk 8GiB    # or --nodes 6 --cache-disk 1200MiB
+```
+
+| | Four nodes that hold all: before | In parts | Six that own ranges: before | On owners |
+| --- | --- | --- | --- | --- |
+| Compaction, MB/s | 37, 43, 40 | **60, 49, 61** | 9, 9, 8 | **40, 42, 56** |
+| Backlog of merges and purges at the end, MiB | 1,011, 1,117, 1,959 | 106, 1,535, 107 | 1,442, 1,720, 313 | 634, 796, 199 |
+| The leader's reads of tables from the store, MB/s | 0, 0, 2 | 1, 1, 0 | 8, 8, 8 | 1, 1, 1 |
+| Commits a second, in thousands | 83, 88, 78 | 82, 76, 82 | 85, 90, 65 | 83, 70, 86 |
+| Failed requests, in thousands | 574, 344, 853 | 618, 986, 626 | 429, 199, 1,527 | 572, 1,248, 373 |
+
+Before, with ranges, the first merge was still under way after 36 s in every run, and in the third it never ended, so no later backlog was counted.
+
+**The target of 100,000 level writes a second is missed, and commits gained nothing.** About 5,000 a second are conflicts, and the rest failed in both builds. The leader throttled writes for 1 to 25% of the time, most in the worst runs. That is the rule for ingest that is not flushed
+in time, so the next suspect is the flush, which is one stream, and whose commit waits behind a compaction's. That was not traced. Runs of 50 s also cannot show that tables stay level, and threads and reading ahead were not measured apart.
+
+## What is left
+
+- Rule C4 in `docs/rules.md`, which the patch's comments cite: an owner writes under its job's ticket, and replies on that order's link once all is durable; the leader commits only what it finds in its own store.
+- A run under TSan, and a fuzzer for orders.
+- The random simulator has dead, frozen and slow owners, but only a scenario has one with another store.
+- Flushes in parts.
