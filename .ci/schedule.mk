@@ -51,8 +51,13 @@ endif
 $(PROMPT) $(PATIENT): | $(TIMED)
 $(PATIENT): private PREFIX_COMMAND := chrt --idle 0
 TEST_JOBS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
-# Three runs of the cluster tests at once are as many as the cores can serve promptly.
-e2e-s3: | e2e-directory
+# Real clusters fail on a machine that is full, so only two runs of them go at once, and beside
+# those only one run of the unit tests.
+e2e-s3: | e2e-tsan
+e2e-asan: | e2e-directory
+unit-asan: | unit-check
+unit-tsan: | unit-asan
+planted-bugs: | unit-tsan
 e2e-s3: private CLUSTER_JOBS := $(shell echo $$(( ($(JOBS) + 2) / 3 )))
 unit-check unit-asan unit-tsan planted-bugs: private TEST_JOBS := $(shell echo $$(( ($(JOBS) + 7) / 8 )))
 

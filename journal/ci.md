@@ -187,12 +187,17 @@ Every store, every test and all the linters lay in one more session, and togethe
 | Each node in a session of its own | 1.54, 2.75 | 0.22, 0.73 | 0.02, 0.05 |
 | Each in a process group of its own | 0.83, 1.18 | 0.88, 1.43 | 0.03, 0.16 |
 
-A process group keeps SIGHUP away just as well, so nodes now get that. The audits and fault runs have cores of their own, and are unchanged. The run on MinIO now waits only for the one on a directory. That this caused the two failures is inferred: neither was reproduced.
+That this caused the two failures is inferred: neither was reproduced.
+
+The fifth run, at 35d57a81, gave each node a process group in place of a session. It had other work beside it, a load of 318, and at times a host that took a third of the cores. Five of the first 430 tests under the sanitizers
+failed, it seems for want of CPU, and so did one request of an audit. That does not show which way is better, but no sharing helps on a full machine: the three runs of cluster tests and the unit tests asked for about 33 cores.
+
+So nodes have their sessions again, as the tests have always been run, and MinIO and `blob_server` now get one too. Only two runs of the cluster tests go at once, beside one of the unit tests. The audits and fault runs have cores of their own, and are unchanged.
 
 ### A port from a stored log
 
 One test of an upgrade failed because its node found "another store" at its last leader's address. The releases' stores in `tests/data` name ports that the rig had given out when they were made,
-and another test's node, on another copy of that store, had drawn the same one. The rig now takes lower ports.
+and another test's node, on another copy of that store, had drawn the same one. Lower ports clashed with those that `varve bench` picks, so the rig's now lie two above the old ones.
 
 ### Tests that raced a clock
 

@@ -8,7 +8,7 @@ import uuid
 import pytest
 from rig.minio import MinioServer
 from rig.ports import LOOPBACK, Ports
-from rig.processes import spawn
+from rig.processes import SERVER, spawn
 
 BUCKET = "varve-test"
 # The same for every server, since MinIO's data is tied to its key.
@@ -29,7 +29,7 @@ def running_minio(directory, *pools, prefix=(), **variables):
             patch.setenv(name, value)
         # MINIO_CI_CD lets several drives share the root's file system.
         command = [*prefix, *server.command(directory, *pools, MINIO_CI_CD="1", **variables)]
-        with spawn(command, directory / "minio.log") as process:
+        with spawn(command, directory / "minio.log", **SERVER) as process:
             try:
                 server.wait_until_ready()
                 yield

@@ -11,7 +11,7 @@ from typing import Any
 
 from .nodes import BINARY
 from .ports import LOOPBACK
-from .processes import TIED
+from .processes import SERVER, TIED
 
 STORE = "s3://bucket/store"
 # Roughly what users report of Amazon's S3 Standard, within a region. None of it was measured here.
@@ -54,7 +54,7 @@ class BlobServer:
 @contextlib.contextmanager
 def blob_server(host: str = LOOPBACK, prefix: Sequence[str] = ()) -> Iterator[BlobServer]:
     command = [*TIED, *prefix, str(BINARY.with_name("blob_server")), f"--host={host}"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, **SERVER) as process:
         try:
             assert process.stdout
             url = process.stdout.readline().strip()

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from .ports import HTTP_OFFSET, LOOPBACK, PEER_OFFSET
-from .processes import Process, flags, spawn
+from .processes import SERVER, Process, flags, spawn
 
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("VARVE_BINARY", ROOT / "build" / "varve")).resolve()
@@ -42,9 +42,8 @@ class LocalNode:
     def launch(self) -> None:
         """Does not wait for it to serve. It dies with the thread that calls this."""
         command = [*self.prefix, *serve_command(self.binary, **self.options)]
-        # In the caller's group, a paused node would get SIGHUP if the caller's shell exited. In a
-        # session of its own, Linux would give it as much CPU as the store and all tests together.
-        self.process = spawn(command, self.log_file, process_group=0)
+        # In the caller's session, a paused node would get SIGHUP if the caller's shell exited.
+        self.process = spawn(command, self.log_file, **SERVER)
 
     def log(self) -> str:
         return self.log_file.read_text(errors="replace")

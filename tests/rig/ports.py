@@ -25,8 +25,9 @@ def _is_free(port: int) -> bool:
 class Ports:
     """Ports that no other test or benchmark takes until close(), even while nothing listens.
 
-    They lie below those that the kernel gives to outgoing connections, and below the leaders' in
-    tests/data, which a node on such a store dials.
+    They lie below those that the kernel gives to outgoing connections, and above those that
+    `varve bench` picks. The first is no multiple of four, as are the leaders' ports in tests/data,
+    which a node on such a store dials.
     """
 
     def __init__(self) -> None:
@@ -38,7 +39,7 @@ class Ports:
     def take(self) -> int:
         """The first of four ports in a row, each free along with its peer and HTTP ports."""
         while True:
-            first = random.choice([11_000, 14_000, 17_000]) + 4 * random.randrange(250)
+            first = random.choice([21_002, 24_002, 27_002]) + 4 * random.randrange(250)
             lock = self._locks.enter_context((self._directory / str(first)).open("w"))
             with contextlib.suppress(BlockingIOError):
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -14,6 +14,9 @@ Process = subprocess.Popen[bytes]
 
 # Put before a command, this has the kernel kill it when the thread that started it ends.
 TIED = ["setpriv", "--pdeathsig", "KILL"]
+# Popen's options for a node or a store. Linux shares the CPU between sessions first, so a store in
+# the tests' session would starve beside nodes that each have their own.
+SERVER: dict[str, Any] = {"start_new_session": True}
 
 
 def flags(options: Mapping[str, object]) -> list[str]:
