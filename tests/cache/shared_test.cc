@@ -1,4 +1,5 @@
 // What nodes that share their caches fetch, copy and keep.
+#include "base/counter.h"
 #include "cache/peers/ring.h"
 #include "flow/copy_tuning.h"
 #include "tests/cache/shared_cache.h"
@@ -150,6 +151,24 @@ TEST_F(SharedCacheTest, UnitsTrickleWhileAStartingNodeReplaysTheLog) {
   EXPECT_LE(cache.disk_bytes(), 3 * kMiB);
   box_.RunFor(700ms);
   for (auto& read : reads) EXPECT_TRUE(read.ready() && read.Take().ok());
+}
+
+TEST_F(SharedCacheTest, AnOwnerWhoseRangesDoNotFitDoesNotFetchAUnitForEachMiss) {
+  // An even share would fit, but all of the table is in one range.
+  AddHosts(3, 40 * kUnit);
+  const std::vector<OwnedRange> ranges = {{"", 1},  {"b", 1}, {"c", 1},
+                                          {"d", 1}, {"e", 1}, {"f", 1}};
+  for (const Host& host : hosts_) host.cache->SetRanges(ranges, {{table_.object, "a", "aa"}});
+  ExpectTable();
+  const std::string owner = hosts_[0].cache->ListOwners().ranges.at(0).owner;
+  const auto host = static_cast<size_t>(std::ranges::find(names_, owner) - names_.begin());
+  box_.RunFor(30s);
+  ReadTable(host);
+
+  const Counter& fetched = **std::ranges::find(Counter::All(), "cache_store_bytes", &Counter::name);
+  const uint64_t before = fetched.total();
+  ReadTable(host);
+  EXPECT_LT(fetched.total() - before, 4 * kUnit);
 }
 
 // The last of two homes is still cold, since its store hangs.

@@ -14,6 +14,9 @@ class Share {
   Share(const Peers& peers, const UnitStore& units) : peers_(peers), units_(units) {}
 
   void SetTableBytes(uint64_t bytes) { table_bytes_ = bytes; }
+  // Of those, the bytes in this node's own ranges.
+  void SetOwnBytes(uint64_t bytes) { own_bytes_ = bytes; }
+  bool owns_any() const { return own_bytes_ > 0; }
 
   bool HoldsAll() const { return table_bytes_ <= room(); }
 
@@ -25,7 +28,7 @@ class Share {
     if (HoldsAll()) return true;
     const auto all = static_cast<double>(table_bytes_);
     const auto room_bytes = static_cast<double>(room());
-    const double own = all * peers_.ring().own_share();
+    const auto own = static_cast<double>(own_bytes_);
     if (placement.owner == Placement::Owner::kSelf) {
       return (1 - placement.affinity) * own <= room_bytes;
     }
@@ -42,7 +45,8 @@ class Share {
   // Whether all the units whose home this is are known to fit, and within `limit` too.
   bool HomeFits(uint64_t limit = UINT64_MAX) const {
     const uint64_t bytes = table_bytes_;
-    return bytes > 0 && bytes / peers_.ring().homes() <= std::min(room(), limit);
+    const uint64_t at_home = owns_any() ? own_bytes_.load() : bytes / peers_.ring().homes();
+    return bytes > 0 && at_home <= std::min(room(), limit);
   }
 
   // Whether the disk holds as much as that of a home that has fetched its own units.
@@ -56,6 +60,7 @@ class Share {
   const Peers& peers_;
   const UnitStore& units_;
   std::atomic<uint64_t> table_bytes_ = 0;
+  std::atomic<uint64_t> own_bytes_ = 0;
 };
 
 }  // namespace varve

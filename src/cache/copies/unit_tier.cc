@@ -249,6 +249,7 @@ void UnitTier::ExpectTables(const std::vector<Piece>& tables) {
   uint64_t bytes = 0;
   for (const Piece& table : tables) bytes += table.size;
   share_.SetTableBytes(bytes);
+  CountOwnBytes(tables);
   if (bytes <= tuning_.cold_home_bytes) stocked_ = true;
   std::vector<Piece> replaced;
   for (const Piece& table : live_tables_.Replace(tables)) {
@@ -259,6 +260,7 @@ void UnitTier::ExpectTables(const std::vector<Piece>& tables) {
 
 Task<> UnitTier::Stock() {
   co_await Sleep(tuning_.stock_after);
+  CountOwnBytes(live_tables_.List());
   copier_.Add(UnitsToKeep(live_tables_.List()), Copier::Need::kStock);
   stocking_began_ = true;
   if (ranges_moved_) peers_.Spawn(FollowRanges());
@@ -266,11 +268,20 @@ Task<> UnitTier::Stock() {
   co_await DropLater(std::move(inherited_));
 }
 
+void UnitTier::CountOwnBytes(const std::vector<Piece>& tables) {
+  uint64_t bytes = 0;
+  for (const Piece& table : tables) {
+    if (peers_.Place(table).owner == Placement::Owner::kSelf) bytes += table.size;
+  }
+  share_.SetOwnBytes(bytes);
+}
+
 // Members come and go in bunches, so it first lets them settle.
 Task<> UnitTier::FollowRanges() {
   co_await Sleep(tuning_.stock_after);
   ranges_moved_ = false;
   REACHED("cache.ranges_moved");
+  CountOwnBytes(live_tables_.List());
   std::vector<Piece> lost;
   for (const Piece& table : live_tables_.List()) {
     copier_.Add(UnitsToKeep({table}), Copier::Need::kStock);
@@ -295,7 +306,7 @@ bool UnitTier::HasPlace(const Piece& unit) const {
 }
 
 bool UnitTier::LeavesToOthers(const Piece& table) const {
-  return !share_.HoldsAll() && peers_.ring().own_share() > 0 &&
+  return !share_.HoldsAll() && share_.owns_any() &&
          peers_.Place(table).owner == Placement::Owner::kOthers;
 }
 

@@ -64,6 +64,7 @@ class UnitTier {
   Task<Result<Bytes>> GetInTurn(Piece piece, Lane lane);
   Task<PeerAnswer> FindAnywhere(UnitPart part, Lane lane);
   Task<> NoteWhenStocked();
+  void CountOwnBytes(const std::vector<Piece>& tables);
   // Brings the ranges that this node has gained, and drops those that it has lost.
   Task<> FollowRanges();
   // False for a unit of another node's range that there is no room for.

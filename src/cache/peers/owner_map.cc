@@ -81,7 +81,6 @@ bool OwnerMap::SetNodes(std::vector<std::string> nodes) {
 
 bool OwnerMap::Assign() {
   const bool had_owners = !lines_.empty();
-  own_share_ = 0;
   if (nodes_.size() < 2 || ranges_.size() < kLeastRangesForEachNode * nodes_.size()) {
     lines_ = slots_ = {};
     return had_owners;
@@ -89,11 +88,6 @@ bool OwnerMap::Assign() {
   const std::vector<std::string> edges = OwnEdges();
   lines_ = Deal(ranges_, lines_);
   slots_ = Deal(SlotsAsRanges(), slots_);
-  const double all_bytes = std::max(BytesOf(ranges_), 1.0);
-  for (size_t range = 0; range < ranges_.size(); ++range) {
-    if (lines_[range].owner != self_) continue;
-    own_share_ += static_cast<double>(ranges_[range].bytes) / all_bytes;
-  }
   return !had_owners || OwnEdges() != edges;
 }
 

@@ -50,8 +50,6 @@ class OwnerMap {
   std::optional<Owners> Find(const Piece& unit) const;
   // Empty while there are too few ranges.
   OwnerList List() const;
-  // The part of all ranges' bytes that this node owns.
-  double own_share() const { return own_share_; }
 
  private:
   struct Line {
@@ -80,7 +78,6 @@ class OwnerMap {
   std::vector<std::string> nodes_;
   std::vector<Line> lines_;  // One for each range, or none.
   std::vector<Line> slots_;  // Empty if that is.
-  double own_share_ = 0;
   std::vector<NotedValue> values_ = std::vector<NotedValue>(4096);
   absl::flat_hash_map<ObjectId, Noted> tables_;
   uint64_t checkpoints_ = 0;

@@ -65,11 +65,6 @@ std::optional<TableKeys> Ring::KeysOf(ObjectId table) const {
   return owners_.KeysOf(table);
 }
 
-double Ring::own_share() const {
-  const std::lock_guard lock(mutex_);
-  return owners_.own_share();
-}
-
 OwnerList Ring::ListOwners() const {
   const std::lock_guard lock(mutex_);
   OwnerList list = owners_.List();

@@ -52,7 +52,6 @@ class Ring {
   void Note(TableKeys table);
   void Note(const Piece& value, std::string_view key);
   std::optional<TableKeys> KeysOf(ObjectId table) const;
-  double own_share() const;
   // It names no owner that does not answer.
   OwnerList ListOwners() const;
 
