@@ -1,6 +1,6 @@
 # Compaction in parts
 
-**Built and tested, but not applied.** It is [a patch](patches/compaction-in-parts.patch), which goes on top of [another](patches/own-bytes.patch). It came too late for a whole run of CI.
+**Built and tested, but not applied.** It is [a patch](patches/compaction-in-parts.patch). It came too late for a whole run of CI.
 
 ## The problem
 

@@ -70,7 +70,7 @@ In the same way it loads all hash indexes if they all fit.
 - **That routing reads would leave few fetches.** The conditions of writes are looked up at the node that takes them, and now make most of the fetches.
 
 - **That an owner's tables fit if an even share would.** In the last run above the store sent 900 MB in 20 s, with nothing to copy. It did not recur in a second run, so the cause is inferred: an owner with more than its disk holds
-  fetches a whole unit at each miss, and evicts another. A test shows that it does. [The fix](patches/own-bytes.patch) counts the bytes of its own tables, and is not yet applied.
+  fetched a whole unit at each miss, and evicted another. It now counts the bytes of its own tables.
 
 ## What is left
 
