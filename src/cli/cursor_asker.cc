@@ -26,10 +26,10 @@ Future<CursorAsker::Answer> CursorAsker::Ask(std::string address, uint64_t curso
 Task<> CursorAsker::AskNow(std::string address, uint64_t cursor, Promise<Answer> answer) {
   client::Credentials login = secrets_.own_login();
   Line& line = lines_[address];
-  if (!line.connection || line.password != login.password) {
+  if (!line.connection || line.accounts != login.accounts()) {
     login.tls = tls_;
     login.advertised = {address};
-    line = {login.password, std::make_shared<client::Connection>(address, login)};
+    line = {login.accounts(), std::make_shared<client::Connection>(address, login)};
   }
   const std::shared_ptr<client::Connection> connection = line.connection;
   const Result<Bytes> reply =

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cli/secrets.h"
 #include "client/connection.h"
@@ -25,7 +26,7 @@ class CursorAsker {
 
  private:
   struct Line {
-    std::string password;
+    std::vector<client::Account> accounts;
     std::shared_ptr<client::Connection> connection;
   };
 

@@ -78,10 +78,15 @@ void Secrets::LearnStoreSecret(std::string secret) {
   accounts_->Replace(AllUsers());
 }
 
-// Nodes of 0.4.0 know only the password.
+// The password comes first, since nodes of 0.4.0 know nothing else.
 client::Credentials Secrets::own_login() const {
-  if (accounts_->open() || !options_.password.path.empty()) return {options_.password.text};
-  return {.password = NodePassword(peer_password()), .user = std::string(kNodeUser)};
+  if (accounts_->open()) return {};
+  std::vector<client::Account> all;
+  if (!options_.password.path.empty()) all.push_back({.password = options_.password.text});
+  for (const std::string& password : peer_passwords_->all()) {
+    all.push_back({std::string(kNodeUser), NodePassword(password)});
+  }
+  return {.password = all[0].password, .user = all[0].user, .spares = {all.begin() + 1, all.end()}};
 }
 
 const std::string& Secrets::peer_password() const {

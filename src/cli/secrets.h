@@ -36,7 +36,7 @@ class Secrets {
 
   std::shared_ptr<const Accounts> accounts() const { return accounts_; }
   std::shared_ptr<const PeerPasswords> peer_passwords() const { return peer_passwords_; }
-  // The user and the password with which this node logs in to the others.
+  // How this node logs in to the others, which may not have had their SIGHUP yet.
   client::Credentials own_login() const;
 
  private:

@@ -57,8 +57,7 @@ Task<> StatusPort::Survey() {
   for (const InfoField& field : process_.Info()) {
     if (field.name == "varve_cluster_id") cluster_id = std::get<std::string>(field.value);
   }
-  const client::Credentials login = secrets_.own_login();
-  surveyor_.LogInAs(login.user, login.password);
+  surveyor_.LogInAs(secrets_.own_login());
   report_ = ToJson(co_await surveyor_.Survey(cluster_id, std::move(nodes)));
   surveyed_at_ = Now();
   surveyed_.Notify();

@@ -198,10 +198,11 @@ std::string ToJson(const ClusterReport& report) {
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
-void Surveyor::LogInAs(const std::string& user, const std::string& password) {
-  if (user == credentials_.user && password == credentials_.password) return;
-  credentials_.user = user;
-  credentials_.password = password;
+void Surveyor::LogInAs(const client::Credentials& login) {
+  if (login.accounts() == credentials_.accounts()) return;
+  credentials_.user = login.user;
+  credentials_.password = login.password;
+  credentials_.spares = login.spares;
   connections_.clear();
 }
 

@@ -53,7 +53,7 @@ class Surveyor {
   explicit Surveyor(client::Credentials credentials) : credentials_(std::move(credentials)) {}
 
   // For the surveys to come.
-  void LogInAs(const std::string& user, const std::string& password);
+  void LogInAs(const client::Credentials& login);
 
   // An answer counts only if it has this cluster's id and the node's name.
   Task<ClusterReport> Survey(std::string cluster_id, std::vector<client::NodeEntry> nodes);

@@ -41,6 +41,12 @@ std::optional<std::string> ReferralIn(std::string_view refusal, const LoginTerms
 
 }  // namespace
 
+std::vector<Account> Credentials::accounts() const {
+  std::vector<Account> all = spares;
+  all.insert(all.begin(), {user, password});
+  return all;
+}
+
 void Connection::Send(std::span<const std::string_view> words, ReplyHandler handler,
                       Duration timeout) {
   if (waiting_.empty()) silent_since_ = Now();
@@ -87,51 +93,54 @@ void Connection::Dial() {
   Stream::Handler& handler = *this;
   stream_ = std::make_unique<Stream>(handler, *address, credentials_.tls);
   held_.emplace();
-  LogIn();
+  LogIn(0);
 }
 
 void Connection::Greet(const Request& request,
                        absl::AnyInvocable<Status(std::string_view)> on_reply,
-                       absl::AnyInvocable<void(const Error&)> on_error) {
+                       absl::AnyInvocable<Status(const Error&)> on_error) {
   std::string bytes;
   AppendRequest(bytes, std::vector<std::string_view>(request.begin(), request.end()));
   stream_->Write(bytes);
   auto handler = [this, on_reply = std::move(on_reply),
                   on_error = std::move(on_error)](const Result<std::string_view>& reply) mutable {
     if (!stream_) return;  // It was dropped first.
-    if (!reply.ok() && on_error) on_error(reply.error());
-    const Status taken = reply.ok() ? on_reply(*reply) : reply.error();
+    Status taken = reply.ok() ? on_reply(*reply) : reply.error();
+    if (!reply.ok() && on_error) taken = on_error(reply.error());
     if (!taken.ok()) refusal_ = RefusalOf(taken.error(), credentials_);
   };
   waiting_.push_front({std::move(handler), kReplyTimeout, /*end=*/0});
 }
 
-void Connection::LogIn() {
+void Connection::LogIn(size_t turn) {
   if (credentials_.password.empty()) return CheckCluster();
-  Greet({"LOGIN"}, [this](std::string_view reply) { return Prove(reply); });
+  Greet({"LOGIN"}, [this, turn](std::string_view reply) { return Prove(reply, turn); });
 }
 
-Status Connection::Prove(std::string_view challenge_reply) {
+Status Connection::Prove(std::string_view challenge_reply, size_t turn) {
   ASSIGN_OR_RETURN(const std::string_view challenge, ParseText(challenge_reply));
+  const Account account = credentials_.accounts()[turn];
   const LoginTerms terms{std::string(challenge), NewChallenge(),
-                         credentials_.advertised.contains(address_) ? address_ : "",
-                         credentials_.user};
-  const auto check = [this, terms](std::string_view reply) -> Status {
+                         credentials_.advertised.contains(address_) ? address_ : "", account.user};
+  const auto check = [this, terms, account](std::string_view reply) -> Status {
     const Result<std::string_view> proof = ParseText(reply);
-    if (!proof.ok() || *proof != terms.NodeProof(credentials_.password)) {
+    if (!proof.ok() || *proof != terms.NodeProof(account.password)) {
       return Error{ErrorCode::kUnavailable,
                    "it does not know the password, so it is none of the nodes"};
     }
     CheckCluster();
     return kOk;
   };
-  const auto note_referral = [this, terms](const Error& error) {
-    referral_ = ReferralIn(error.message, terms, credentials_.password);
+  const auto refused = [this, terms, account, turn](const Error& error) -> Status {
+    referral_ = ReferralIn(error.message, terms, account.password);
+    if (turn == credentials_.spares.size() || !error.message.starts_with("WRONGPASS")) return error;
+    LogIn(turn + 1);
+    return kOk;
   };
   Request login = {"LOGIN", terms.client_challenge, terms.address,
-                   terms.ClientProof(credentials_.password)};
+                   terms.ClientProof(account.password)};
   if (!terms.user.empty()) login.push_back(terms.user);
-  Greet(login, check, note_referral);
+  Greet(login, check, refused);
   return kOk;
 }
 

@@ -20,13 +20,24 @@ using Request = std::vector<std::string>;
 // Nodes answer within 4 s, so one that is silent for this long is paused or cut off.
 inline constexpr Duration kReplyTimeout = 6s;
 
+struct Account {
+  bool operator==(const Account&) const = default;
+
+  std::string user;
+  std::string password;
+};
+
 struct Credentials {
+  // The user and the password, and then the spares.
+  std::vector<Account> accounts() const;
+
   std::string password;  // Empty if the cluster has none. It is proved, and never sent.
   TlsContextPtr tls;
   std::string cluster_id;  // If not empty, no request is sent to a node of another cluster.
   // Addresses that nodes have given as their own. No other node takes a login at one of them.
   std::set<std::string> advertised;
-  std::string user;  // Empty for the default user.
+  std::string user;             // Empty for the default user.
+  std::vector<Account> spares;  // Each is tried if the one before gets WRONGPASS.
 };
 
 // Pipelined requests to one node, answered in order. It dials and logs in when it is first used,
@@ -88,11 +99,12 @@ class Connection : private Stream::Handler {
   };
 
   void Dial();
-  // Sends a request ahead of those that are held, which all fail if it does.
+  // Sends a request ahead of those that are held, which all fail if its handler does.
   void Greet(const Request& request, absl::AnyInvocable<Status(std::string_view)> on_reply,
-             absl::AnyInvocable<void(const Error&)> on_error = nullptr);
-  void LogIn();
-  Status Prove(std::string_view challenge_reply);
+             absl::AnyInvocable<Status(const Error&)> on_error = nullptr);
+  // With the account of that number.
+  void LogIn(size_t turn);
+  Status Prove(std::string_view challenge_reply, size_t turn);
   void CheckCluster();
   void SendHeld();
   Task<> Watch();

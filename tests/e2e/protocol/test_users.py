@@ -359,3 +359,24 @@ def test_a_user_has_only_its_own_cursors_and_a_waiting_feed_loses_a_withdrawn_pr
     change([node], app={"prefixes": ["app/"]})
     node.call("SET", "shared/1", "secret")
     assert word(app.read()) == "NOPERM"
+
+
+def test_scans_and_the_status_page_outlast_a_change_of_the_peers_secret(start, tmp_path):
+    cluster = start(0)
+    for name in ("first", "second"):
+        (tmp_path / name).write_text("old")
+        cluster.add_node(peer_secret_file=tmp_path / name)
+    nodes = cluster.nodes
+    wait_until(lambda: all(len(node.call("NODES")) == 2 for node in nodes))
+    nodes[0].call("MSET", "a", "", "b", "")
+
+    def is_healthy(node):
+        return json.loads(fetch(node.url + "/status.json", login=("boss", "boss-1"))[1])["healthy"]
+
+    for changed in nodes * 2:
+        changed.options["peer_secret_file"].write_text("new")
+        hang_up(changed)
+        for giver, taker in (nodes, nodes[::-1]):
+            cursor, _ = giver.client().scan(0, count=1)
+            assert taker.client().scan(cursor) == (0, [b"b"])
+            wait_until(lambda taker=taker: is_healthy(taker), "a healthy status page")
