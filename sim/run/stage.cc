@@ -247,9 +247,10 @@ void Stage::Inspect(Machine& machine) {
   }
   InspectTimeline(*view);
   const Checkpoint& checkpoint = *view->checkpoint;
-  auto& [epoch, joined_with] = joined_[&machine.process()];
-  if (epoch != view->leadership->epoch.number) joined_with = checkpoint.id();
-  epoch = view->leadership->epoch.number;
+  const int64_t epoch = view->leadership->epoch.number;
+  auto& [followed, joined_with] =
+      joined_.try_emplace(&machine.process(), epoch, std::nullopt).first->second;
+  if (std::exchange(followed, epoch) != epoch) joined_with = checkpoint.id();
   // A node that learns of a leader from its checkpoint has not been able to tell it anything.
   const bool is_unknown =
       joined_with == checkpoint.id() && checkpoint.manifest().cut.leadership.epoch.number == epoch;

@@ -46,8 +46,8 @@ class Stage : public Deployment {
   std::map<const Process*, Timestamp> horizons_;
   Timestamp dated_ts_;
   std::map<const Process*, Instant> alarms_;
-  // The epoch that each process follows, and its checkpoint when it first did.
-  std::map<const Process*, std::pair<int64_t, CheckpointId>> joined_;
+  // The epoch that each process follows, and its checkpoint when it came from an earlier one.
+  std::map<const Process*, std::pair<int64_t, std::optional<CheckpointId>>> joined_;
   std::map<const Process*, int> paced_fills_;
   std::map<const Process*, Timestamp> rescued_from_;  // What each had applied then.
 };
