@@ -318,6 +318,19 @@ def test_a_cluster_and_an_image_of_its_disk_do_not_both_take_writes(start_cluste
     expect_one_cluster(cluster.nodes)
 
 
+@pytest.mark.xfail(raises=ForkError, reason="journal/bugs/copy-with-the-same-inode-forks.md")
+def test_a_cluster_and_its_hard_linked_copy_do_not_both_take_writes(start_cluster, store, tmp_path):
+    cluster = start_cluster(nodes=1, store=store)
+    original = cluster.leader()
+    original.stop()
+    shutil.copytree(store, tmp_path / "copy", copy_function=os.link)
+    staging = cluster.add_node(wait=False, store=tmp_path / "copy")
+    wait_until(lambda: staging.process.poll() is not None or staging.call("SET", "k", "staged"))
+    if staging.process.poll() is None:
+        raise ForkError
+    expect_exit(staging, "--store-has-moved")
+
+
 def in_a_container(name):
     return ["unshare", "--uts", "sh", "-c", f'hostname {name} && exec "$@"', "sh"]
 
