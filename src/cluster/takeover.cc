@@ -13,7 +13,6 @@
 #include "log/tail_search.h"
 #include "migration/migrate.h"
 #include "migration/unproved_end.h"
-#include "store/date.h"
 #include "store/drives.h"
 #include "store/filler.h"
 
@@ -28,9 +27,6 @@ constexpr int kMostCampaigns = 5;
 // So many steps may find the store full, or failing.
 constexpr int kMostFailures = 20;
 constexpr Duration kRetryPause = 100ms;
-// The store's date may be in whole seconds, and a clock may have gained on it since the last
-// record.
-constexpr Duration kDateSlack = 2s;
 
 Error StillWritten() {
   return {ErrorCode::kInvalid,
@@ -160,13 +156,16 @@ class Takeover {
                      reach.ts, *given_.stopped_through);
   }
 
+  Result<Reach> ReachOfAllRead() const {
+    Reach reach = reach_;
+    for (const auto& [record, read_at] : tailer_.unconfirmed()) RETURN_IF_ERROR(reach.Add(record));
+    return reach;
+  }
+
   // Whether the log may be sealed where the tailer stands, as far as latches will not decide that.
   Task<Status> CheckEnd() {
     if (given_.stopped_through) {
-      Reach reach = reach_;
-      for (const auto& [record, read_at] : tailer_.unconfirmed()) {
-        CO_RETURN_IF_ERROR(reach.Add(record));
-      }
+      CO_ASSIGN_OR_RETURN(const Reach reach, ReachOfAllRead());
       co_return CheckReaches(reach);
     }
     if (!tailer_.lacks_latches() || given_.store_is_whole) co_return kOk;
@@ -248,16 +247,14 @@ class Takeover {
         NamesOf(panel.seats), search.WhatIsMissing());
   }
 
-  // The panel commits nothing once it has been outwaited, so the date then bounds what is lost.
+  // A panel confirms nothing far beyond the last record, whatever any clock has done (H9).
   Task<Result<std::optional<Campaign::Recovered>>> Recover(Panel panel, LogPosition end) {
     co_await Outwait(panel);
     CO_ASSIGN_OR_RETURN(const TailSearch search, co_await SearchDeposits(panel, end));
     Campaign::Recovered recovered{search.longest()};
     if (search.complete()) co_return recovered;
-    const Duration ahead = -std::min(reach_.state.timeline.spans.back().store.most, {});
-    recovered.lost_until = std::max(LaterDate(store_) + ahead, reach_.ts) + kDateSlack;
-    // Or the next leader's clock, which goes on from there, would be ahead of all the others.
-    co_await Sleep(kDateSlack);
+    CO_ASSIGN_OR_RETURN(const Reach stored, ReachOfAllRead());
+    recovered.lost_until = stored.ts + kLongestVouching + 1us;
     co_return recovered;
   }
 
@@ -274,7 +271,9 @@ class Takeover {
   Reach reach_;  // Of the records that the tailer has delivered.
   std::optional<TimeSpan> lost_;
   Tailer tailer_{store_, cluster_, roots_, 0, [this](const Record& record, Instant) {
-                   if (record.lost_until) lost_ = {reach_.ts + 1us, *record.lost_until};
+                   if (record.lost_until && *record.lost_until > reach_.ts + 1us) {
+                     lost_ = {reach_.ts + 1us, *record.lost_until};
+                   }
                    return reach_.Add(record);
                  }};
   Filler filler_{store_};

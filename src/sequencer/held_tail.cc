@@ -49,6 +49,8 @@ std::optional<HeldBatch> HeldTail::TakeHeld() {
   if (held_ == tail_.size()) return std::nullopt;
   const Sealed& next = tail_[held_];
   if (next.batch.closed > synced_ts_ || !next.may_precede_record) return std::nullopt;
+  // A takeover that gives up the tail refuses only so many timestamps, and clocks can leap (H9).
+  if (next.batch.closed > recorded_ts_ + kLongestVouching) return std::nullopt;
   ++held_;
   held_bytes_ += next.batch.encoded.size();
   confirmed_ts_ = next.batch.closed;

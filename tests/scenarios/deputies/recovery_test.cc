@@ -273,5 +273,42 @@ TEST_F(Recovering, ALostTailIsRefusedForGoodAndNodesThatShowedItExit) {
   }
 }
 
+// The store's clock does not leap with the nodes'.
+class ClocksLeap : public Recovering {
+ protected:
+  void Leap() {
+    for (TestNode& node : cluster_.nodes()) node.StepWallClock(1h);
+  }
+
+  TimeSpan LoseTheTail() {
+    CutPanelsPower();
+    KillOthers();
+    for (TestNode* seat : seated_) LoseDisk(*seat);
+    cluster_.store().SetStalled(false);
+    return RunTakeOver({.accepts_loss = true})->value().lost.value();
+  }
+};
+
+TEST_F(ClocksLeap, APanelAcknowledgesNothingBeyondWhatATakeoverNames) {
+  HoldRecords();
+  cluster_.RunFor(200ms);
+  // Or a successor would store the tail.
+  cluster_.store().SetStalled(true);
+  const Timestamp before = leader().Put("k", "before");
+  Leap();
+  cluster_.RunFor(5s);
+  const auto after = leader().Submit(Write(OpKind::kPut, "k", "after"));
+  EXPECT_TRUE(LoseTheTail().Contains(after.ok() ? after->ts : before));
+}
+
+TEST_F(ClocksLeap, ATakeoverCountsALeapThatOnlyTheLastRecordShows) {
+  const Timestamp before = leader().view()->applied_ts();
+  Leap();
+  cluster_.WaitUntil([&] { return leader().view()->applied_ts() > before + 50min; }, "the leap");
+  HoldRecords();
+  const Timestamp lost = leader().Put("k", "after");
+  EXPECT_TRUE(LoseTheTail().Contains(lost));
+}
+
 }  // namespace
 }  // namespace varve::sim

@@ -1,0 +1,3 @@
+# Review of `durability deputies`
+
+A model-made review, on real processes.
