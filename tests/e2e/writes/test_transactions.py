@@ -171,7 +171,8 @@ def test_a_drain_that_runs_out_of_time_answers_each_write_that_commits(
     cluster = start_cluster(1, store_delay="20ms", lease="5s")
     other, node = cluster.nodes[0], cluster.add_node(never_lead=True)
     db, committed, unknown_after = connect(node), 0, []
-    increments = [("MULTI",), ("INCR", "count"), ("EXEC",)] * 1000
+    # With the read, each waits for a commit of its own, so they outlast the drain.
+    increments = [("MULTI",), ("INCR", "count"), ("GET", "count"), ("EXEC",)] * 1000
     if watching:
         assert db("WATCH", "stock") == "OK"
     else:
