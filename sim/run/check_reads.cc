@@ -169,7 +169,7 @@ class ReadChecker {
   }
 
   void CheckAnswer(const RangeCall& call) {
-    const auto& [range, reverse, limit, keys_only, format, filter] = call.query;
+    const auto& [range, reverse, limit, keys_only, format, filter, with_expired] = call.query;
     const Page& page = call.answer;
     std::vector<PageRow> rows = oracle_.Scan(page.ts, range);
     if (reverse) std::ranges::reverse(rows);

@@ -14,6 +14,14 @@ constexpr size_t kFetchBytes = 4 * kMiB;
 constexpr size_t kMostKeysPerFetch = 256;
 constexpr size_t kFetchesAtOnce = 8;
 
+// A version never changes, so no later backup could mend the row.
+Error LacksExpiry(const client::Row& row) {
+  return MakeError(ErrorCode::kInvalid,
+                   "this store's last backup has {} without its expiry, since release 0.4.0 made "
+                   "it. Use an empty store",
+                   Quoted(row.key));
+}
+
 }  // namespace
 
 ChangeCopier::ChangeCopier(client::Client& client, FormatNumber format, Timestamp ts,
@@ -26,17 +34,13 @@ ChangeCopier::ChangeCopier(client::Client& client, FormatNumber format, Timestam
       last_is_finished_(!last.manifest().cut.state.pins.empty()),
       counts_(tally.counts),
       progress_(tally.progress),
-      old_rows_(NewStateCursor(last, last_ts_, /*keys_only=*/true)),
+      old_rows_(NewStoredCursor(last, last_ts_, /*keys_only=*/true)),
       fetches_(kFetchesAtOnce) {
   while (fetchers_.size() < kFetchesAtOnce) fetchers_.push_back(client.Another());
 }
 
 Task<Status> ChangeCopier::CopyChangesUpTo(std::string key) {
-  client::Scan scan(client_, ts_,
-                    {.to = std::move(key),
-                     .keys_only = true,
-                     .page_rows = kPageRows,
-                     .with_expiries = with_expiries_});
+  client::Scan scan = NewScan({.to = std::move(key), .keys_only = true});
   while (!scan.done()) {
     CO_ASSIGN_OR_RETURN(client::Page page, co_await NextPage(scan));
     CO_RETURN_IF_ERROR(co_await CopyChanges(std::move(page)));
@@ -46,9 +50,7 @@ Task<Status> ChangeCopier::CopyChangesUpTo(std::string key) {
 }
 
 Task<Result<bool>> ChangeCopier::CopyAllAfter(std::string key, Instant pause_at) {
-  client::Scan scan(
-      client_, ts_,
-      {.after = std::move(key), .page_rows = kPageRows, .with_expiries = with_expiries_});
+  client::Scan scan = NewScan({.after = std::move(key)});
   for (bool pauses = false; !scan.done() && !pauses;) {
     CO_ASSIGN_OR_RETURN(client::Page page, co_await NextPage(scan));
     // The last key that was copied says where to go on.
@@ -58,9 +60,16 @@ Task<Result<bool>> ChangeCopier::CopyAllAfter(std::string key, Instant pause_at)
   co_return scan.done();
 }
 
+client::Scan ChangeCopier::NewScan(client::ScanOptions options) const {
+  options.page_rows = kPageRows;
+  options.with_expiries = options.with_expired = with_expiries_;
+  return {client_, ts_, std::move(options)};
+}
+
 Task<Result<client::Page>> ChangeCopier::NextPage(client::Scan& scan) {
   CO_ASSIGN_OR_RETURN(client::Page page, co_await scan.Next());
-  counts_.rows += page.rows.size();
+  counts_.rows += std::ranges::count_if(
+      page.rows, [&](const client::Row& row) { return !IsExpiredAt(row.expires_ts, ts_); });
   progress_.Add(page.rows.size());
   co_return page;
 }
@@ -80,13 +89,28 @@ Task<Status> ChangeCopier::CopyChanges(client::Page page) {
     if (!Reached(row.key)) CO_RETURN_IF_ERROR(co_await Reach(row.key));
     if (!old_rows_->done() && old_rows_->row().key == row.key) {
       const bool unchanged = old_rows_->row().ts == row.version;
+      if (unchanged && old_rows_->row().expires_ts() != row.expires_ts) co_return LacksExpiry(row);
       old_rows_->NextKey();
       if (unchanged) continue;
     }
     CO_RETURN_IF_ERROR(CheckIsNew(row));
-    changes_.push_back({.key = std::string(row.key), .expires_ts = row.expires_ts});
+    if (IsExpiredAt(row.expires_ts, ts_)) {
+      CO_RETURN_IF_ERROR(co_await CopyExpired(std::string(row.key)));
+    } else {
+      changes_.push_back({.key = std::string(row.key), .expires_ts = row.expires_ts});
+    }
   }
   co_return co_await WriteChanges();
+}
+
+Task<Status> ChangeCopier::CopyExpired(std::string key) {
+  CO_RETURN_IF_ERROR(co_await WriteChanges(/*all=*/true));
+  client::Scan scan = NewScan({.from = key, .to = key});
+  while (!scan.done()) {
+    CO_ASSIGN_OR_RETURN(client::Page page, co_await scan.Next());
+    CO_RETURN_IF_ERROR(co_await CopyWhole(std::move(page)));
+  }
+  co_return kOk;
 }
 
 bool ChangeCopier::Reached(std::optional<std::string_view> key) const {

@@ -53,9 +53,12 @@ class ChangeCopier {
     Result<Bytes> reply;
   };
 
+  client::Scan NewScan(client::ScanOptions options) const;
   Task<Result<client::Page>> NextPage(client::Scan& scan);
   Task<Status> CopyWhole(client::Page page);
   Task<Status> CopyChanges(client::Page page);
+  // For a row that has expired, whose value only a scan gives.
+  Task<Status> CopyExpired(std::string key);
   // Whether the backed-up rows have been passed up to `key`, or all of them if there is none.
   bool Reached(std::optional<std::string_view> key) const;
   // Notes a delete for each backed-up key on the way there.

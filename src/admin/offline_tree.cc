@@ -6,10 +6,12 @@
 namespace varve {
 namespace {
 
+using Test = bool (*)(const RowView& row, Timestamp ts);
+
 class StateCursor final : public RowCursor {
  public:
-  StateCursor(std::unique_ptr<RowCursor> versions, Timestamp ts)
-      : versions_(std::move(versions)), ts_(ts) {
+  StateCursor(std::unique_ptr<RowCursor> versions, Timestamp ts, Test counts)
+      : versions_(std::move(versions)), ts_(ts), counts_(counts) {
     Settle();
   }
 
@@ -27,7 +29,7 @@ class StateCursor final : public RowCursor {
   void Settle() {
     while (!versions_->waiting() && !versions_->done()) {
       row_ = versions_->row();
-      if (PresentAt(row_, ts_)) {
+      if (counts_(row_, ts_)) {
         state_ = State::kOnRow;
         return;
       }
@@ -38,18 +40,29 @@ class StateCursor final : public RowCursor {
 
   std::unique_ptr<RowCursor> versions_;
   Timestamp ts_;
+  Test counts_;
 };
 
-}  // namespace
-
-std::unique_ptr<RowCursor> NewStateCursor(const Checkpoint& checkpoint, Timestamp ts,
-                                          bool keys_only, const CursorStart& start) {
+std::unique_ptr<RowCursor> NewCursor(const Checkpoint& checkpoint, Timestamp ts, bool keys_only,
+                                     const CursorStart& start, Test counts) {
   std::vector<std::unique_ptr<RowCursor>> cursors;
   for (const Run& run : checkpoint.manifest().tree.row_runs) {
     cursors.push_back(
         NewRunCursor(checkpoint.storage(), run.tables, start, {.keys_only = keys_only, .at = ts}));
   }
-  return std::make_unique<StateCursor>(NewMergingCursor(std::move(cursors)), ts);
+  return std::make_unique<StateCursor>(NewMergingCursor(std::move(cursors)), ts, counts);
+}
+
+}  // namespace
+
+std::unique_ptr<RowCursor> NewStateCursor(const Checkpoint& checkpoint, Timestamp ts,
+                                          bool keys_only, const CursorStart& start) {
+  return NewCursor(checkpoint, ts, keys_only, start, PresentAt);
+}
+
+std::unique_ptr<RowCursor> NewStoredCursor(const Checkpoint& checkpoint, Timestamp ts,
+                                           bool keys_only, const CursorStart& start) {
+  return NewCursor(checkpoint, ts, keys_only, start, StoredAt);
 }
 
 }  // namespace varve

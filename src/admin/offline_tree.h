@@ -37,5 +37,8 @@ class OfflineStorage {
 // The checkpoint must outlive the cursor.
 std::unique_ptr<RowCursor> NewStateCursor(const Checkpoint& checkpoint, Timestamp ts,
                                           bool keys_only, const CursorStart& start = {});
+// The same, with the rows that have expired by then and are not yet deleted.
+std::unique_ptr<RowCursor> NewStoredCursor(const Checkpoint& checkpoint, Timestamp ts,
+                                           bool keys_only, const CursorStart& start = {});
 
 }  // namespace varve

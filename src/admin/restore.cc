@@ -121,13 +121,15 @@ Task<Status> CopyRest(const Checkpoint& backups, Timestamp ts, TreeWriter& write
                       client::ProgressBar& progress) {
   Overlap<Result<RowBatch>> batches(kValueBatchesAtOnce, kValueBatchesAtOnce * kValueBatchBytes);
   const auto cursor =
-      NewStateCursor(backups, ts, /*keys_only=*/false, {.key = copied.last_key, .ts = {}});
+      NewStoredCursor(backups, ts, /*keys_only=*/false, {.key = copied.last_key, .ts = {}});
   while (!cursor->done() || !batches.empty()) {
     if (cursor->done() || batches.due()) {
       CO_ASSIGN_OR_RETURN(RowBatch batch, co_await batches.Next());
       if (batch.rows.empty()) continue;
       const auto expires = [](const RowView& row) { return row.expires_ts() != Timestamp{}; };
-      copied = {copied.rows + batch.rows.size(), std::string(batch.rows.back().key),
+      const auto is_present = [ts](const RowView& row) { return PresentAt(row, ts); };
+      copied = {copied.rows + std::ranges::count_if(batch.rows, is_present),
+                std::string(batch.rows.back().key),
                 copied.some_expire || std::ranges::any_of(batch.rows, expires)};
       progress.Add(batch.rows.size());
       CO_RETURN_IF_ERROR(co_await writer.Add(std::move(batch)));

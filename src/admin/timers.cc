@@ -31,7 +31,7 @@ Task<Result<RowBatch>> NextTimers(RowCursor& rows, size_t most_bytes) {
 Task<Result<std::shared_ptr<const Checkpoint>>> WithTimers(std::shared_ptr<const Checkpoint> rows,
                                                            Timestamp ts, size_t chunk_bytes) {
   std::shared_ptr<const Checkpoint> timed = rows;
-  for (const auto cursor = NewStateCursor(*rows, ts, /*keys_only=*/true); !cursor->done();) {
+  for (const auto cursor = NewStoredCursor(*rows, ts, /*keys_only=*/true); !cursor->done();) {
     CO_ASSIGN_OR_RETURN(RowBatch timers, co_await NextTimers(*cursor, chunk_bytes));
     TreeWriter writer(timed->storage(), timed->manifest(), Space::kTimers);
     CO_RETURN_IF_ERROR(co_await writer.Add(std::move(timers)));

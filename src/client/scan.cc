@@ -60,7 +60,7 @@ Request Scan::MakeRequest(const std::optional<std::string>& past, size_t rows) c
   request.insert(request.end(), {"LIMIT", fmt::to_string(rows)});
   if (rest.keys_only) request.emplace_back("KEYSONLY");
   request.insert(request.end(), rest.filter.begin(), rest.filter.end());
-  if (rest.with_expiries) request.emplace_back("WITHEXPIRES");
+  if (rest.with_expiries) request.emplace_back(rest.with_expired ? "WITHEXPIRED" : "WITHEXPIRES");
   return request;
 }
 

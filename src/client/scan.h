@@ -24,6 +24,8 @@ struct ScanOptions {
   size_t page_rows = 16'000;
   // Only for a cluster in format 4, since release 0.4.0 would refuse it.
   bool with_expiries = false;
+  bool with_expired =
+      false;  // With those, also the rows that have expired and are not yet deleted.
 };
 
 struct Row {

@@ -13,16 +13,17 @@ Counter passed_rows("scan_passed_rows", "Rows that scans stepped over, as delete
 
 }  // namespace
 
-GapWalk::GapWalk(const View& view, Timestamp at, bool reverse)
+GapWalk::GapWalk(const View& view, Timestamp at, bool reverse, bool skips)
     : view_(view),
       tuning_(view.checkpoint->storage().tuning),
       at_(at),
       reverse_(reverse),
+      skips_(skips),
       known_from_(view.horizon()) {}
 
 Period GapWalk::PeriodAmongGaps(std::string_view key) {
   while (!entered_.empty() && !entered_.back().Holds(key)) entered_.pop_back();
-  if (passed_ > 0 && passed_ % tuning_.skip_interval() == 0) {
+  if (skips_ && passed_ > 0 && passed_ % tuning_.skip_interval() == 0) {
     std::optional<Gap> gap = view_.gaps->Find(key, at_, reverse_);
     if (gap && (entered_.empty() || gap->IsBetterThan(entered_.back(), reverse_, at_))) {
       REACHED("scan.gap_entered");

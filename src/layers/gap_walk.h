@@ -15,7 +15,8 @@ namespace varve {
 // finds empty becomes a gap in turn.
 class GapWalk {
  public:
-  GapWalk(const View& view, Timestamp at, bool reverse);
+  // A gap may hold rows that have expired, so a page that wants those `skips` none.
+  GapWalk(const View& view, Timestamp at, bool reverse, bool skips);
 
   // Which rows of this key, and of those just after it, can decide what is present. Call it once
   // for each row. The result lasts until the next call.
@@ -40,6 +41,7 @@ class GapWalk {
   const StorageTuning& tuning_;
   Timestamp at_;
   bool reverse_;
+  bool skips_;
 
   // The gaps that the page is in, best last. A worse one must stay until it has been left, because
   // a layer may already have skipped to its end, past deletes that hide the rows of other layers.

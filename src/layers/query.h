@@ -95,6 +95,7 @@ struct RangeQuery {
   const RowFormat* format = nullptr;
   // If set, only the rows that it keeps are given, and count toward the limit.
   std::shared_ptr<const Filter> filter;
+  bool with_expired = false;  // Also the rows that have expired, and are not yet deleted.
 };
 
 // Its bytes live as long as its page.

@@ -119,7 +119,7 @@ Task<Status> Walk(RowCursor& cursor, const Course& course, const RangeQuery& que
       cursor.SkipOutside(period);
       continue;
     }
-    if (PresentAt(row, page.ts)) {
+    if (PresentAt(row, page.ts) || (query.with_expired && StoredAt(row, page.ts))) {
       CO_RETURN_IF_ERROR(take(row));
     } else {
       gaps.Pass(row);
@@ -207,7 +207,7 @@ Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
   page.rows.reserve(expected_rows);
   RowCollector rows(page, query);
   const auto filtered = query.filter ? std::make_unique<FilteredRows>(page, query, rows) : nullptr;
-  GapWalk gaps(*view_, ts_, query.reverse);
+  GapWalk gaps(*view_, ts_, query.reverse, /*skips=*/!query.with_expired);
   // Each kind of page has its own loop, so that a plain one pays nothing for filters.
   const auto walk = [&](auto is_full, auto collect) {
     const auto take = [&, collect](const RowView& row) -> Status {

@@ -79,6 +79,12 @@ inline bool PresentAt(const RowView& row, Timestamp ts) {
   return row.ts <= ts && row.kind != RowKind::kDelete && !IsExpiredAt(row.expires_ts(), ts);
 }
 
+// The same, or the row has expired and the leader has yet to delete it. The change feed still owes
+// such a row its delete, so a backup keeps it.
+inline bool StoredAt(const RowView& row, Timestamp ts) {
+  return row.ts <= ts && row.kind != RowKind::kDelete;
+}
+
 // A header with that expiry, unless it is zero, and then the other fields.
 std::string HeaderOf(Timestamp expires_ts, std::string_view later_fields);
 // The payload of the delete that clears away a row which expired then.

@@ -169,6 +169,8 @@ Result<RangeQuery> ParseRange(const Request& request, bool paged, bool* with_exp
   for (Arguments arguments(request, 2); !arguments.done();) {
     if (with_expiries != nullptr && arguments.Take("withexpires")) {
       *with_expiries = true;
+    } else if (with_expiries != nullptr && arguments.Take("withexpired")) {
+      *with_expiries = query.with_expired = true;
     } else {
       RETURN_IF_ERROR(TakeRangeOption(arguments, paged, query));
     }

@@ -174,6 +174,31 @@ def test_after_a_restore_a_consumer_goes_on_exactly_or_is_told_that_it_cannot(
     assert node.client().config_get("cursor-retention") == {"cursor-retention": "48h"}
 
 
+@pytest.mark.parametrize("earlier", ["no backup", "a backup without it", "a backup with it"])
+def test_a_restored_feed_deletes_a_key_that_expired_just_before_the_backup(
+    lone, start_cluster, new_store, earlier
+):
+    backups, store, value = new_store(), new_store(), b"v" * 9000
+    before = lone.call("PUT", "a", "stays")
+    # The leader could delete a key at the very timestamp of its end.
+    while True:
+        written = lone.call("COMMIT", "PUT", "k", value, "PX", 1, "PUT", "z", "stays")
+        [delete] = wait_until(lambda since=written: lone.call("CHANGES", since)[1], "the delete")
+        if delete[2] > (end := written + 1000):
+            break
+    if earlier != "no backup":
+        at = written if earlier == "a backup with it" else before
+        varve("backup", "--node", lone.address, "--to", backups, "--at", at)
+    done = varve("backup", "--node", lone.address, "--to", backups, "--at", end)
+    assert "Backed up 2 rows" in done.stdout
+    assert "Restored 2 rows" in varve("restore", "--from", backups, "--store", store).stdout
+
+    node = start_cluster(nodes=1, store=store).nodes[0]
+    assert node.call("DIGEST", end) == lone.call("DIGEST", end)
+    [change] = wait_until(lambda: node.call("CHANGES", end, "WITHOLD")[1], "the delete")
+    assert (change[0], change[1], change[3]) == (b"k", None, value)
+
+
 @needs_previous
 def test_changes_work_beside_the_previous_release_and_cursors_wait_for_format_4(
     start_cluster, new_store
@@ -185,7 +210,12 @@ def test_changes_work_beside_the_previous_release_and_cursors_wait_for_format_4(
     for node in (new, old):
         restart(node, BINARY)
         assert wait_until(lambda: new.call("CHANGES", ts - 1))[1] == [[b"k", b"v", ts]]
-        for command in (["CURSOR", "SET", "c", ts], ["CURSOR", "DEL", "c"]):
+        for command in (
+            ["CURSOR", "SET", "c", ts],
+            ["CURSOR", "DEL", "c"],
+            ["CONFIG", "SET", "cursor-retention", "1h"],
+            ["CONFIG", "SET", "durability", "deputies"],
+        ):
             with pytest.raises(redis.ResponseError, match="needs format 4"):
                 new.call(*command)
     wait_until(lambda: new.call("UPGRADE", 4))

@@ -6,7 +6,7 @@ import os
 import pytest
 import redis
 from harness import STEADY_LEASE, varve, wait_until
-from previous_release import needs_previous, restart, start_previous
+from previous_release import PREVIOUS, needs_previous, restart, start_previous
 from rig.nodes import BINARY
 
 HOUR = 3600 * 10**6
@@ -59,6 +59,18 @@ def test_a_large_value_is_whole_after_each_change_of_its_expiry(db, key):
     assert 3600 < db("TTL", key) <= 7200
 
 
+def test_a_value_that_fills_the_room_for_reads_can_be_read_and_renewed(start_cluster):
+    node = start_cluster(1, lease=STEADY_LEASE, client_buffers="16MiB").leader()
+    value = os.urandom(1_200_000)
+    node.call("SET", "k", value)
+    assert node.call("GETEX", "k", "EX", 7200) == value
+    assert 3600 < node.call("TTL", "k") <= 7200
+    with node.client().pipeline() as pipeline:
+        pipeline.watch("k")
+        pipeline.multi()
+        assert pipeline.get("k").persist("k").ttl("k").execute() == [value, True, -1]
+
+
 def test_backups_and_exports_keep_expiries(start_cluster, new_store, tmp_path):
     node = start_cluster(1, lease=STEADY_LEASE).leader()
     backups, restored, exported = new_store(), new_store(), tmp_path / "rows.jsonl"
@@ -84,6 +96,17 @@ def test_backups_and_exports_keep_expiries(start_cluster, new_store, tmp_path):
     varve("import", "--node", copy.address, "--prefix", "x", input=earlier + exported.read_text())
     imported = [(key[1:], value, end) for key, value, _, end in rows_of(copy)[len(lasting) :]]
     assert imported == [(key, value, end) for key, value, _, end in lasting]
+
+
+@needs_previous
+def test_no_backup_builds_on_one_that_lost_an_expiry(start_cluster, new_store):
+    node, backups = start_cluster(1, lease=STEADY_LEASE).leader(), new_store()
+    node.call("SET", "k", 1, "EX", 3600)
+    varve("backup", "--node", node.address, "--to", backups, executable=PREVIOUS)
+    node.call("SET", "j", 1)
+    refused = varve("backup", "--node", node.address, "--to", backups, check=False)
+    assert refused.returncode == 2
+    assert "'k' without its expiry" in refused.stderr
 
 
 @needs_previous

@@ -185,6 +185,13 @@ Result<Configure> ParseChanges(const Request& request) {
 
 Task<Status> RunConfigSet(Call call) {
   CO_ASSIGN_OR_RETURN(Configure configure, ParseChanges(call.request));
+  // A leader of release 0.4.0 would drop the link over the first of these, and skip the second.
+  if (std::ranges::count(configure.changes, kCursorRetentionSetting, &SetSetting::name) > 0) {
+    CO_RETURN_IF_ERROR(co_await call.client.session.RequireFormat4(kCursorRetentionSetting));
+  }
+  if (configure.durability == Durability::kDeputies) {
+    CO_RETURN_IF_ERROR(co_await call.client.session.RequireFormat4("durability deputies"));
+  }
   co_return co_await SubmitForOk(call, std::move(configure));
 }
 

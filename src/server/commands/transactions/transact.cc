@@ -118,7 +118,7 @@ class Attempts {
   Task<Outcome> ExplainConflict();
   Task<Outcome> CommitBlindly(const Transaction& transaction);
   Task<Result<Reply>> Replay(Timestamp ts);
-  Task<Result<Receipt>> Submit(Commit commit);
+  Task<Result<Receipt>> Submit(Commit commit, uint64_t copied_bytes = 0);
   ReadBudget::Reservation& reservation() { return client_.session.reservation(); }
 
   Client& client_;
@@ -153,6 +153,12 @@ Task<Attempts::Outcome> Attempts::TryNow() {
   // The store is not to blame if earlier attempts, or the wait for room, used up the time.
   if (again && changes_ && Now() >= deadline_) co_return OutOfTime();
   CO_ASSIGN_OR_RETURN(Reply reply, std::move(read));
+  // A large copy waits for room among the reads, and so must hold none itself.
+  if (ReadBudget::kCopies * transaction.bytes_to_copy() > ReadBudget::kFreeBytes) {
+    reply.bytes() = {};
+    reservation().Release();
+    co_return co_await CommitBlindly(transaction);
+  }
   Commit commit = transaction.CheckedCommit(watches_);
   const bool checks_reads =
       std::ranges::any_of(commit.ops, [](const Op& op) { return op.if_version.has_value(); });
@@ -183,9 +189,11 @@ Task<Attempts::Outcome> Attempts::CommitBlindly(const Transaction& transaction) 
   blind_transactions.Add();
   Commit commit = transaction.BlindCommit(watches_);
   CO_RETURN_IF_ERROR(Validate(commit));
-  const Result<Receipt> verdict = co_await Submit(std::move(commit));
+  const bool adds = std::ranges::count(commit.ops, OpKind::kIncrement, &Op::kind) > 0;
+  const Result<Receipt> verdict = co_await Submit(std::move(commit), transaction.bytes_to_copy());
   if (IsBroken(verdict)) co_return co_await ExplainConflict();
-  if (verdict.Is(ErrorCode::kInvalid)) co_return Contended();  // An increment no longer works.
+  // An increment no longer works.
+  if (adds && verdict.Is(ErrorCode::kInvalid)) co_return Contended();
   CO_RETURN_IF_ERROR(verdict);
   const auto replay = [&] { return Replay(verdict->ts); };
   Result<Reply> reply = co_await ReadInTime(reservation().Run(replay));
@@ -252,12 +260,12 @@ Task<Result<Reply>> Attempts::RunSteps(Transaction& transaction) {
   co_return reply;
 }
 
-Task<Result<Receipt>> Attempts::Submit(Commit commit) {
+Task<Result<Receipt>> Attempts::Submit(Commit commit, uint64_t copied_bytes) {
   if (commit.ops.empty()) co_return Receipt{};
   if (client_.session.abandoned()) co_return GivenUp();
   if (!steps_.empty()) AddDeadline(commit, steps_.front().request.deadline());
   const Instant began = Now();
-  const size_t bytes = ValueBytes(commit);
+  const size_t bytes = ValueBytes(commit) + copied_bytes;
   const Duration grace = 1s * static_cast<int64_t>(bytes / kSlowBytesPerSecond);
   Result<Receipt> verdict = co_await SubmitBy(deadline_, client_.session, std::move(commit), grace);
   deadline_ += std::min(TransferTime(bytes), Elapsed(began, Now()));

@@ -45,6 +45,7 @@ Task<Result<Entries>> Transaction::Get(std::vector<std::string> keys, ValueRange
       if (IsExpiredAt(entry.expires_ts, judged_ts_)) entry = {};
       touch.read_version = entry.version;
       touch.stored_expiry = entry.expires_ts;
+      touch.stored_bytes = entry.value_size;
     }
     if (entry.present()) entry.expires_ts = touch.expiry.Resolve(now(), touch.stored_expiry);
   }
@@ -133,6 +134,16 @@ bool Transaction::reads_more_than_it_relies_on() const {
   return wrote_ && std::ranges::any_of(touched_, [](const auto& entry) {
            return entry.second.read_version != VersionReliedOn(entry.second);
          });
+}
+
+uint64_t Transaction::bytes_to_copy() const {
+  uint64_t bytes = 0;
+  for (const Touch& touch : touched_ | std::views::values) {
+    if (!touch.written && (touch.asked || touch.expiry != Expiry::Keep())) {
+      bytes += touch.stored_bytes;
+    }
+  }
+  return wrote_ ? bytes : 0;
 }
 
 // A plain command's ops are all of one kind.

@@ -53,6 +53,8 @@ class Transaction {
   bool failed() const { return failed_; }
   // Whether BlindCommit could succeed where CheckedCommit does not.
   bool reads_more_than_it_relies_on() const;
+  // The size of the stored values whose expiries it changes, which its commit may have to copy.
+  uint64_t bytes_to_copy() const;
 
   // The writes, on condition that no key that was read or is watched has changed. Reads with no
   // write need no check, since they all saw one timestamp.
@@ -69,6 +71,7 @@ class Transaction {
     std::optional<Bytes> value;
     std::optional<int64_t> added;    // If `value` is the stored number plus this.
     Timestamp stored_expiry;         // As it was read.
+    uint64_t stored_bytes = 0;       // The same.
     Expiry expiry = Expiry::Keep();  // What becomes of that. It has no conditions.
     // One change of the stored expiry, with its conditions, which the leader can judge by itself.
     std::optional<Expiry> asked;
