@@ -38,6 +38,7 @@ describes it as it is now.
 - [A deadline that does not wait for the store](deadlines-without-the-store.md)
 - [Commits on the panel's disks](durable-panel.md)
 - [Getting a durable panel's tail back](tail-recovery.md)
+- [Review of `durability deputies`](review-of-durable-deputies.md)
 
 ## Clocks
 
@@ -75,12 +76,15 @@ describes it as it is now.
 - [One budget for background work, and what a pickup costs](one-budget.md)
 - [When an object may be deleted](tickets-and-collection.md)
 - [What happens when the store is full](full-store.md)
+- [Compaction in parts](compaction-in-parts.md)
 
 ## Caches
 
 - [Caching blocks or rows](row-cache.md)
 - [How much the disk cache fetches at a time](cache-unit.md)
 - [One cache across the cluster](shared-cache.md)
+- [Owners of ranges](owners.md)
+- [A review of users, owners and copies](review-of-users-and-owners.md)
 
 ## Stores and backups
 
@@ -129,6 +133,7 @@ describes it as it is now.
 - [Users, roles and prefixes](users.md)
 - [The change feed](change-feed.md)
 - [SCAN behind a balancer, and a count of keys](stock-tools.md)
+- [The tests and checkers that changed with the new features](changed-tests-for-the-new-features.md)
 
 ## Speed and scale
 
@@ -169,3 +174,4 @@ describes it as it is now.
 - [The tests that changed after 0.4.0](changed-tests-after-0.4.0.md)
 - [A review of the fixes of lost data and wrong answers in 0.5.0](review-of-the-loss-fixes.md)
 - [An audit of deadlines, deputies and the wider log](audit-of-deadlines-and-deputies.md)
+- [A review of the feed, expiry, counters and filters](review-of-four-features.md)

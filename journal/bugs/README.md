@@ -379,6 +379,13 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A store that was slow to accept connections was flooded with them](hedges-flood-store-with-connections.md) | fixed | a request that loses to its copy is still read, up to 128 KiB |
 | [A build kept the old status page](stale-status-page-in-ccache.md) | fixed | none |
 | [Three fixed seeds that the new features' draws brought up](three-seeds-after-the-features.md) | fixed | one more ballot in a handover that takes over a lease |
+| [A copy whose `cluster` has the same inode number becomes a second cluster](copy-with-the-same-inode-forks.md) | open | none yet |
+| [`GETEX` of a large value waited for memory that it held itself](getex-waits-for-its-own-room.md) | fixed before its release | a transaction that changes the expiry of over 32 KiB of values reads them twice |
+| [A leap of the clocks put lost writes outside the span that a takeover named](leap-puts-lost-writes-outside-the-named-span.md) | fixed | none |
+| [New settings were sent to a leader of 0.4.0](new-settings-reach-an-old-leader.md) | fixed before its release | none |
+| [Release 0.4.0's `backup` drops expiries, and later backups kept the loss](old-backup-drops-expiries.md) | partly fixed. Nothing stops the old tool itself. | none |
+| [A restored feed never deleted a key that expired just before the backup](restored-feed-misses-an-expiry.md) | fixed before its release | a backup's scans step over deleted rows and skip no gaps. A later backup spends one request on each new row that has expired and is not yet deleted. |
+| [A SCAN failed while the peers' secret changed](scan-fails-while-the-secret-changes.md) | fixed | a node that has not yet had its SIGHUP counts a failed login or two for each of its peers' new connections |
 | [A stuck leader kept the lead for 5 s after a flaky spell](stuck-leader-outlasts-a-flaky-spell.md) | fixed | one more counter in `Store` |
 | [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | fixed for a client that closes; no server can fix the rest | after a pause of 2.5 s, each connection's first writes wait 0.25 to 1 s, and get `LAGGING` if a close comes with them, for about as long again as the pause lasted |
 | [After a pause, a whole pipeline got UNAVAILABLE from a sound store](pause-uses-up-a-pipelines-patience.md) | fixed | after a large read has failed, the next may wait 1 s more |
