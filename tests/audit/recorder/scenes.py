@@ -344,6 +344,11 @@ class Director:
     def start_cold(self) -> None:
         """After every node was down, the first one up has a clock that is an hour out."""
         node = self._cluster.nodes[self._rng.choice(self._cluster.electable)]
+        # No member of a durable panel can lead alone, since its disk may be an old one.
+        durable = self._world.settings.durability == "deputies"
+        if durable:
+            self._operator.ask("CONFIG", "SET", "durability", "store")
+            time.sleep(1)
         for error in self._rng.sample([3600, -3600], 2):
             if self._world.settings.deputies:
                 # Only a member of the last panel can lead alone.
@@ -354,6 +359,8 @@ class Director:
                 self._operator.await_recovery()
                 self._operator.await_dates(node.name)
             self._operator.read_dates(self._rng.choice(self._names), since)
+        if durable:
+            self._operator.ask("CONFIG", "SET", "durability", "deputies")
         with self._faults.down([node.name], SIGTERM):
             pass
 
