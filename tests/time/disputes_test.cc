@@ -55,6 +55,29 @@ TEST(Dispute, KeepsALateCommitHiddenThoughTheWallClockLeapsWhileItWaits) {
   EXPECT_TRUE(ShowsTheLateCommit(calendar, 6s));
 }
 
+// The leap is seen before anybody disputes it, so it only puts the commits' dates in doubt.
+TEST(Leap, KeepsLateCommitsFromAges) {
+  const auto read = [](Duration time, Duration error) {
+    return WallReading{kStart + time + error, Instant(time)};
+  };
+  WallReadings readings(kStart, read(0s, 0s));
+  Calendar calendar{.lines = {Calendar::Line::Quiet(kStart)}};
+  for (const Duration at : {1000ms, 1100ms}) {
+    readings.Close(kStart + at, kStart + at + 1ms, read(at + 1ms, 0s));
+  }
+  readings.Confirm(read(4s, 7h));
+  readings.Confirm(read(4s, 7h));
+  readings.Settle(kStart + 1101ms, calendar);
+  const auto shows = [&](Duration age_ends_at) {
+    const Timestamp ts = kStart + age_ends_at;
+    return calendar.InEffectAt(calendar.BlurredFrom(ts).value_or(ts + 1us) - 1us,
+                               kStart + 1101ms) >= kStart + 1s;
+  };
+  EXPECT_FALSE(shows(2s));
+  EXPECT_FALSE(shows(3s));
+  EXPECT_TRUE(shows(5s));
+}
+
 TEST(Dispute, KeepsALateCommitHiddenOnceItsLineIsJoinedToOthers) {
   for (const bool by_horizon : {true, false}) {
     Calendar calendar{.lines = {Calendar::Line::Quiet(kStart)}};

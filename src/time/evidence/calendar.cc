@@ -200,6 +200,10 @@ Line Calendar::Line::Through(const BatchDates& batch) {
   } else if (under_way < -kSlack) {
     line.lead = batch.sent_by - kSlack;
     line.doubt = line.lead - batch.acknowledged_after;
+    // Its dates are refused, but ages must still leave it out.
+    if (batch.awaited > kLongestUnderWay && batch.first < batch.last) {
+      line.held = batch.awaited - kLongestUnderWay / 2;
+    }
   } else if (is_late) {
     line.lead = std::max(batch.acknowledged_after - margin,
                          std::min(batch.sent_by + kJitter, batch.acknowledged_after));
