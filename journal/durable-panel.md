@@ -73,3 +73,17 @@ In one run of that script on a very busy machine, the store was stopped for 25 s
 - **A write's 3 ms.** A read of the past takes 0.65 ms, and one trip to the leader and its deputies 0.8 more. A write with `MAXTS` makes the trip to the deputies twice: for a vouch before its verdict (M1), and to be synced.
   It also waits up to 0.5 ms for its batch to close. To let the sync stand for the vouch, a verdict would have to be taken back, which was not built.
 - **190 requests.** About 75 are for documents, which are blobs in either mode, and 15 for checkpoints. A record costs eight or nine. Records 200 ms apart would about reach 150, and double what the loss of all three disks takes.
+
+## Under faults
+
+The fault run kept all 28 promises in one run on a directory, with `--deputies 2 --durability deputies`: 23 faults, with a power cut of the store's disk among them.
+
+The audit has not yet passed in this mode. Its one whole run, with five nodes on MinIO, shared an overloaded machine. It kept 97 promises, and found no lost write or wrong answer.
+
+| What failed | What is known |
+| --- | --- |
+| A failover took 6 s, and 22 requests were refused in it | 3 s of that lay between the claim and the start. Not traced. |
+| 13 reads by date got `LAGGING` while the store was stopped | Their dates lay in the stall, which the log does not date until it is over. The checker takes a log that goes on to be dated. |
+| 3 dates were refused at about the time of a kill of all nodes and a cold start | Not traced. Dates in a recovered tail are refused by design. |
+| No backup was finished, so the run ended before its restore and `verify` | Not traced. A backup and restore of an empty cluster with the setting works. |
+| `RECENT` on a cut-off follower, and the causes of errors | The checker found the machine too busy to judge. |
