@@ -1,6 +1,6 @@
 # A leap of the clocks put lost writes outside the span that a takeover named
 
-State: fixed
+State: fixed before its release
 
 Cost: none
 
