@@ -194,6 +194,9 @@ failed, it seems for want of CPU, and so did one request of an audit. That does 
 
 So nodes have their sessions again, as the tests have always been run, and MinIO and `blob_server` now get one too. Only two runs of the cluster tests go at once, beside one of the unit tests. The audits and fault runs have cores of their own, and are unchanged.
 
+The load of `terabytes` under TSan then failed once more, with its store as well served as its nodes. It keeps 64 batches of documents under way, and on a slow machine one of them can lose to the others for 30 s, which ended the whole load.
+The loader now sends such a batch again for as long as others are getting through. The test is unchanged.
+
 ### A port from a stored log
 
 One test of an upgrade failed because its node found "another store" at its last leader's address. The releases' stores in `tests/data` name ports that the rig had given out when they were made,

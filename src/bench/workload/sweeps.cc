@@ -20,6 +20,7 @@ struct Sweep {
 
   std::optional<client::ProgressBar> progress;
   std::atomic<uint64_t> next_batch = 0;
+  std::atomic<uint64_t> batches_loaded = 0;
   std::atomic<uint64_t> rows_found = 0;
 };
 
@@ -27,6 +28,20 @@ Task<Status> RunAll(Crew& crew, std::vector<Crew::Job> jobs, Sweep& sweep) {
   const Status status = co_await crew.Run(std::move(jobs));
   sweep.progress.reset();  // Now, not when the last thread lets go.
   co_return status;
+}
+
+// A cluster that says it is overloaded, or that takes other batches, is worth waiting for however
+// long it takes. A commit in doubt cannot land after its call, so the last one gives the version.
+Task<Result<Timestamp>> CommitWhileAlive(client::Client& client, client::Request ops,
+                                         Sweep& sweep) {
+  while (true) {
+    const uint64_t before = sweep.batches_loaded;
+    Result<Timestamp> ts = co_await client.Commit(ops);
+    if (ts.ok()) ++sweep.batches_loaded;
+    const bool timed_out = ts.Is(ErrorCode::kUnavailable) || ts.Is(ErrorCode::kUnknown);
+    const bool lost_to_others = timed_out && sweep.batches_loaded > before;
+    if (!ts.Is(ErrorCode::kOverloaded) && !lost_to_others) co_return ts;
+  }
 }
 
 Task<Status> LoadBatches(const Target& target, size_t turn, Ledger& ledger, Sweep& sweep) {
@@ -44,9 +59,7 @@ Task<Status> LoadBatches(const Target& target, size_t turn, Ledger& ledger, Swee
       ops.push_back(ledger.dataset().Key(key));
       ops.push_back(ledger.dataset().Value(key, 0));
     }
-    // A cluster that says it is overloaded is alive, and worth waiting for however long it takes.
-    Result<Timestamp> ts = Error{ErrorCode::kOverloaded};
-    while (ts.Is(ErrorCode::kOverloaded)) ts = co_await client.Commit(ops);
+    const Result<Timestamp> ts = co_await CommitWhileAlive(client, std::move(ops), sweep);
     if (!ts.ok()) {
       sweep.next_batch = ledger.own_keys();  // Stops the other jobs.
       co_return ts.error();
