@@ -122,6 +122,16 @@ TEST_F(ElectionTest, WaitsTwiceAsLongForEachRivalThatItHasCutShort) {
   EXPECT_EQ(waits, (std::vector<Duration>{1s, 2s, 4s, 8s, 16s, 32s, 32s}));
 }
 
+TEST_F(ElectionTest, WaitsNoLongerForRivalsWhileTheStoreRefusesItsOwnCampaigns) {
+  Duration at = 2s;
+  for (int64_t number = 2; number < 10; number += 2, at += 1s) {
+    tail_.OnLastClaim(number, kBegin + at);
+    EXPECT_EQ(ClaimTime(at), at + 1s);
+    election_.OnClaimed(tail_);
+    election_.OnRefused();
+  }
+}
+
 TEST_F(ElectionTest, WaitsNoLongerForClaimsThatNeverLanded) {
   tail_.OnLastClaim(2, kBegin + 2s);
   for (int tries = 0; tries < 3; ++tries) election_.OnClaimed(tail_);

@@ -16,6 +16,8 @@ using State = Election::State;
 Counter ballots("ballots", "Times this node has asked its peers whether to take over");
 
 constexpr Duration kLongestStagger = 50ms;
+// Bad luck alone does not fail one campaign this often.
+constexpr int kFailuresOfARefusal = 8;
 constexpr Duration kGreetingPatience = 250ms;
 // The first node to ask holds the others back. Each that asks before then costs a dial to all.
 constexpr Duration kAskStaggerPerNode = 8ms;
@@ -121,6 +123,7 @@ Task<Status> Candidate::Act(Instant looked_at, Duration request) {
     if (!co_await DismissBeforeClaim()) co_return kOk;
     election_.OnClaimed(tailer_.tail());
     campaign_began_ = now;
+    campaign_failures_ = 0;
     const Member leader = node_.shared.self.may_lead ? node_.shared.self : Member{};
     campaign_.emplace(*storage_.store, storage_.cluster, node_.roots, tailer_, leader.name,
                       leader.peer_address,
@@ -253,7 +256,9 @@ Task<> Candidate::Ask(Member peer, Ballot& ballot) {
 
 Task<Status> Candidate::GoOn(Campaign& campaign) {
   const Slot last_batch = tailer_.last_batch();
-  CO_ASSIGN_OR_RETURN(const Campaign::Outcome outcome, co_await campaign.Run());
+  const Result<Campaign::Outcome> result = co_await campaign.Run();
+  if (!result.ok() && ++campaign_failures_ == kFailuresOfARefusal) election_.OnRefused();
+  CO_ASSIGN_OR_RETURN(const Campaign::Outcome outcome, result);
   if (outcome == Campaign::Outcome::kWon && node_.shared.self.may_lead) {
     node_.election_pace = campaign.pace();
     won_ = node_.replica.view().leadership->epoch;

@@ -65,6 +65,7 @@ class Candidate {
   int64_t stood_against_ = -1;  // The last number for which it logged why.
   std::optional<Campaign> campaign_;
   Instant campaign_began_;
+  int campaign_failures_ = 0;
   // Where the record that confirms a vacant epoch's start has yet to be written.
   std::optional<LogPosition> vacancy_;
   std::optional<Epoch> won_;

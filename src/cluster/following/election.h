@@ -76,6 +76,8 @@ class Election {
   bool awaits_rival(Instant now) const { return now < awaits_rival_until_; }
   void OnKnocked(Instant began, Instant now);
   void OnClaimed(const Tail& tail);
+  // The store keeps failing this node's campaign. So it is not time that rivals' have lacked.
+  void OnRefused() { cut_short_.clear(); }
   // This node's claim of `number` was replaced. If the rival has not started that epoch after twice
   // as long as this campaign took, it has probably lost too, and this node claims the next. The
   // last claim of each round wins or drops out, so that soon ends.
