@@ -185,3 +185,65 @@ These are single runs of 40 s, far, with 5 million rows, 192 MiB of memory cache
 It came in all four runs with deputies and in none of three without, and costs the newer build far more.
 
 The first guess was that a get which loses to a late peer is dropped with its connection. That was wrong: the dropped gets in the table were never sent. [The cause and the fix](overload-and-waking.md#the-flood-of-connections) lie in the copies of slow requests.
+
+## Far, at full size, at 35d57a81
+
+Since 3d1d9db4, the flood is fixed, the log and proofs have short slices, and ranges have [owners](owners.md). The two ran in turn on a quiet machine, three times each, with 40 million rows and default settings, for 75 s.
+[Performance](../docs/performance.md#a-store-25-ms-away) has the commands and each run's waits. No answer was wrong. **Nothing fails now, and the lead stays put, but the peak is not held.**
+No run parted the changes, so the gain is of all together. Where a cell has three figures, they are the runs in order. A thread's figure is the median run's.
+
+| | The limit, and how it is counted | 3d1d9db4 | 35d57a81 | Times the limit, in the median run |
+| --- | --- | --- | --- | --- |
+| Verdict | | Void, void, void | Not held, not held, void | |
+| Failures, in millions | 0 | 2.9, 1.1, 3.3 | 0, 0, 0 | |
+| Changes of leader | 0 | 3, 2, 4 | 0, 0, 0 | |
+| Loading, in s | Not counted | 157, 150, 149 | 142, 139, 147 | |
+| A read of the past: p50 | 0.80: the floor, if most are cached | 55, 30, 145 | 1.8, 1.6, 4.4 | 2.2 |
+| Its p99 | 1.3: the floor | Failed in all | 18, 12, 40 | 14 |
+| `LATEST`: p50 | 0.80: the floor, with nothing for round trips within one machine | 78, 41, 532 | 4.0, 3.5, 8.3 | 5.0 |
+| Its p99 | 1.3: the floor | Failed in all | 24, 20, 54 | 19 |
+| A write: p50 | 26: the floor, and one request to the store | 295, 231, 1,360 | 141, 139, 156 | 5.4 |
+| Its p99 | 101: the same, at their p99s | Failed in all | 311, 252, 274 | 2.7 |
+| Each node's read p99: half | 1.3: the floor | Failed in all | 22, 18, 49 | 18 |
+| 90% | The same | Failed in all | 26, 22, 58 | 21 |
+| The last | The same | Failed in all | 27, 32, 78 | 26 |
+| The machine: computing | | 51 to 53% | 36 to 38% | |
+| In the kernel, mostly sending | | 36 to 40% | 44 to 47% | |
+| Waiting for the disk | | 1% | 0% | |
+| Idle | | 7 to 9% | 15 to 18% | |
+| Cores that the host took | | 0.28, 0.01, 0.23 | 0.01, 0.01, 0.66 | |
+| A follower: µs a request | 13.6: the floor | 57.0, 58.3, 55.6 | 47.0, 46.5, 45.5 | 3.4 |
+| Serving | | 0.63 + 0.33 | 0.76 + 0.13 | |
+| Sharing | | 0.42 + 0.51 | 0.23 + 0.24 | |
+| MB/s from its peers | | 39, 43, 38 | 8, 5, 7 | |
+| Gets from the store a second | | 477, 494, 1,408 | 44, 53, 41 | |
+| The leader: all that it ran | | 1.90 | 2.65 | |
+| Serving | | 0.62 + 0.34 | 0.79 + 0.11 | |
+| Proofs | | 0.31 + 0.33 | 0.66 + 0.18 | |
+| Protocol | | 0.32 + 0.37 | 0.47 + 0.28 | |
+| Sharing | | 0.27 + 0.48 | 0.37 + 0.36 | |
+| Late vouches a second | | 64, 54, 33 | 7, 5, 12 | |
+| The generator's cores | | 5.0, 5.1, 4.2 | 7.3, 7.3, 7.0 | |
+
+The old build's leader is the node that led at the end. That build failed early in each run, and in the last 25 s the worst p99 of each five seconds was 141 to 451. So a longer warm-up would flatter it.
+
+**Reads wait for busy threads.** A serving thread runs or waits for a core 89% of the time, so it clears a burst slowly. Turns of over 2 ms took 2.5 to 4.2 s of work a second on all nodes together, and 0.3 to 1.4 of waiting for a core.
+The margin is thin: in the third run the host took 0.66 of a core, and the reads' p50 and p99 doubled. Size now matters little, since 2 million rows give a p99 of 14 to 20. With 82% of reads routed, a read makes 0.075 fetches from peers.
+
+**Writes wait for the store.** The log moves 38 records a second, and a create or a look takes 31 ms. So the median write waits for as long as four or five requests in a row.
+
+**Why the last were last.** In two runs it was the leader, which has more work: it runs 2.4 times a follower's cores, and its even share of the reads is not routed. In the first it was a follower with the mean load, 4% behind the 90% mark. There is no long tail of nodes.
+Seconds with a pickup had a median p99 of 31, 18 and 52, against 17, 17 and 37 for the others. Each run's worst second came in its first ten, soon after the load, and was not traced.
+
+**With `durability deputies`** the median write takes 38, 35 and 46 ms, but the p99 is no better, at 252, 1,008 and 258. The reads' p99 is worse, at 45, 51 and 57, and all three runs are void.
+The panel confirmed 143 to 173 batches a second, and the leader's protocol thread rose to 0.59 + 0.22. These runs began with new caches, and one disk took the seats' syncs and 310 to 388 MB/s of writes, so they do not show what a disk for each node would give.
+
+**Features that are not used cost nothing that these runs can show.** With 2 million rows, a follower's request took 34.7, 34.6 and 36.5 µs near, against 35.8, 35.2 and 35.0.
+Far it took 42.4, 42.4 and 43.5, against 42.0 and 42.9 in two runs. That is within 2% by the medians, but it is the sum of users, the feed, expiry and filters with every other change, and runs differ by up to 5%.
+
+**What to do next,** in order:
+
+1. Give the serving threads room, which is what stands in the way. A request takes them about 32 µs, against the floor's 14. Try releasing a burst of records one at a time, and routing conditional writes, whose lookups go to peers.
+2. Trace a write's 140 ms, request by request, and the 1 s tail with `durability deputies`.
+3. Give the leader no clients, as Varve's own clients already do, and find what its sharing thread does with 0.37 of a core.
+4. Repeat on separate machines, where the generator's 7 cores and the shared disk drop out. Near, at full size, was not run either.
