@@ -197,6 +197,9 @@ So nodes have their sessions again, as the tests have always been run, and MinIO
 The load of `terabytes` under TSan then failed once more, with its store as well served as its nodes. It keeps 64 batches of documents under way, and on a slow machine one of them can lose to the others for 30 s, which ended the whole load.
 The loader now sends such a batch again for as long as others are getting through. The test is unchanged.
 
+The sixth run, at 3543f30f, had the machine to itself but for a sweep at idle priority in its last four minutes. It passed, in 1,786 s and 33,900 CPU seconds, with a warm compiler cache.
+The first wave of cluster tests ran at a load of about 110. One pass does not show that the verdict is steady.
+
 ### A port from a stored log
 
 One test of an upgrade failed because its node found "another store" at its last leader's address. The releases' stores in `tests/data` name ports that the rig had given out when they were made,
