@@ -389,6 +389,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [After a leap of the leader's wall clock, an age showed a late write seconds too soon](leap-takes-a-late-batchs-hold.md) | fixed | none |
 | [One old disk lets a candidate pass over damage to the others](old-disk-vouches-for-damaged-ones.md) | open | none yet |
 | [Campaigns that the store refused doubled the wait for the next](refused-campaigns-double-the-wait.md) | fixed before its release | none |
+| [Fresh seeds that fail since the durable panel](seeds-after-the-durable-panel.md) | open | none yet |
 | [A stuck leader kept the lead for 5 s after a flaky spell](stuck-leader-outlasts-a-flaky-spell.md) | fixed | one more counter in `Store` |
 | [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | fixed for a client that closes; no server can fix the rest | after a pause of 2.5 s, each connection's first writes wait 0.25 to 1 s, and get `LAGGING` if a close comes with them, for about as long again as the pause lasted |
 | [After a pause, a whole pipeline got UNAVAILABLE from a sound store](pause-uses-up-a-pipelines-patience.md) | fixed | after a large read has failed, the next may wait 1 s more |
