@@ -40,8 +40,8 @@ class Link {
 };
 
 // What a link is for. The dialler names it, and the other end has a handler for each.
-enum class PeerService : uint8_t { kLeader, kRelay, kCache, kGreeting, kProof, kDeputy };
-inline constexpr size_t kPeerServices = 6;
+enum class PeerService : uint8_t { kLeader, kRelay, kCache, kGreeting, kProof, kDeputy, kMerge };
+inline constexpr size_t kPeerServices = 7;
 
 // Gives links only to and from peers that have proved that they belong to the cluster.
 class Transport {

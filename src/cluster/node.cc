@@ -14,6 +14,7 @@
 #include "cluster/leading/checkpoint_watch.h"
 #include "cluster/leading/leader.h"
 #include "cluster/old_log.h"
+#include "cluster/owner.h"
 #include "store/absence.h"
 
 namespace varve {
@@ -77,6 +78,7 @@ Node::~Node() = default;
 Task<Status> Node::Start() {
   if (!context_) {
     context_ = std::make_unique<NodeContext>(*shared_);
+    tasks_.Spawn(ServeAsOwner(*shared_));
     std::ignore = RunOn(*shared_->environment.proofs, [this] { return ServeAsDeputy(*shared_); });
   }
   for (bool ready = false; !ready;) {

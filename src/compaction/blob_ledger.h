@@ -15,6 +15,11 @@ class BlobLedger {
   void Add(const BlobPointer& pointer) { Count(pointer, 1); }
   void AddRepacked(const BlobPointer& pointer) { Count(pointer, 1).blob.repacked = true; }
   void Remove(const BlobPointer& pointer) { Count(pointer, -1); }
+  // One of another ledger's edits.
+  void Absorb(const BlobEdit& other) {
+    BlobEdit& edit = edits_.try_emplace(other.blob.id, BlobEdit{other.blob}).first->second;
+    edit.live_change += other.live_change;
+  }
 
   std::vector<BlobEdit> Edits() const {
     std::vector<BlobEdit> edits;

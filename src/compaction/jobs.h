@@ -4,13 +4,16 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/executor.h"
 #include "base/task.h"
 #include "compaction/room.h"
 #include "compaction/tree_edit.h"
+#include "compaction/write_part.h"
 #include "flow/budget.h"
 #include "layers/checkpoint.h"
 #include "layers/generation.h"
@@ -25,6 +28,10 @@ enum class UnreadableValue : uint8_t {
 };
 
 struct Job {
+  // Has the node at this peer address write a part. Gives nothing, in bounded time, if it does not.
+  using Delegate = std::function<Future<std::optional<WrittenPart>>(
+      std::string owner, PartOrder, std::shared_ptr<const Steering>)>;
+
   // The newest committed checkpoint when the job began.
   std::shared_ptr<const Checkpoint> base;
   // For everything that the job uploads.
@@ -47,6 +54,9 @@ struct Job {
   // The last such job failed, so reading its input again is no sign of progress.
   bool retry = false;
   UnreadableValue unreadable_value = UnreadableValue::kStays;
+  // Other executors, for the parts of a compaction. With none it writes them all itself, in turn.
+  std::vector<Executor*> part_threads;
+  Delegate delegate;  // May be null.
 };
 
 // Writes sealed generations (oldest first, contiguous from the base's cut up to `cut`) as tables.

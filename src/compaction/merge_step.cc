@@ -1,13 +1,11 @@
 #include "compaction/merge_step.h"
 
 #include <algorithm>
-#include <deque>
-#include <tuple>
+#include <iterator>
 
 #include "base/hooks.h"
+#include "compaction/part_crew.h"
 #include "compaction/stack.h"
-#include "table/merging_cursor.h"
-#include "table/run_cursor.h"
 
 namespace varve {
 namespace {
@@ -20,65 +18,18 @@ auto Overlapping(auto& tables, const Slice& slice) {
       std::ranges::upper_bound(tables, slice.last_key, {}, &TableInfo::first_key));
 }
 
-// The rows of some tables, from one key and before another.
-class BoundedCursor final : public RowCursor {
- public:
-  BoundedCursor(const Storage& storage, std::span<const TableInfo> tables, std::string_view first,
-                std::string end)
-      : end_(std::move(end)), rows_(NewRunCursor(storage, tables, {first}, {.stop_key = end_})) {
-    Follow();
-  }
-
-  Task<Status> Load() override {
-    CO_RETURN_IF_ERROR(co_await rows_->Load());
-    Follow();
-    co_return kOk;
-  }
-
-  void SkipTo(Timestamp ts) override {
-    rows_->SkipTo(ts);
-    Follow();
-  }
-
- private:
-  void Follow() {
-    if (rows_->waiting()) {
-      state_ = State::kWaiting;
-    } else if (rows_->done() || rows_->row().key >= end_) {
-      state_ = State::kDone;
-    } else {
-      state_ = State::kOnRow;
-      row_ = rows_->row();
-    }
-  }
-
-  std::string end_;
-  std::unique_ptr<RowCursor> rows_;
-};
-
-// Writes back, as they are, the parts of these tables that lie outside the slice.
-Task<Result<Tables>> WriteOutside(const Storage& storage, Rewriter& rewriter, Space space,
-                                  std::span<const TableInfo> inputs, const Slice& slice) {
-  Tables outputs;
-  if (!inputs.empty() && inputs.front().first_key < slice.first_key) {
+// Adds parts that write back, as they are, the rows of these tables that lie outside the slice.
+void KeepOutside(Space space, std::span<const TableInfo> inputs, const Slice& slice,
+                 std::vector<Part>& parts) {
+  if (inputs.empty()) return;
+  if (inputs.front().first_key < slice.first_key) {
     REACHED("compaction.table_split_at_start");
-    CO_ASSIGN_OR_RETURN(
-        outputs, co_await rewriter.Write({space, std::make_unique<BoundedCursor>(
-                                                     storage, inputs, "", slice.first_key)}));
+    parts.push_back({space, {{{inputs.front()}, "", slice.first_key}}});
   }
-  if (!inputs.empty() && inputs.back().last_key > slice.last_key) {
+  if (inputs.back().last_key > slice.last_key) {
     REACHED("compaction.table_split");
-    CO_ASSIGN_OR_RETURN(
-        const Tables rest,
-        co_await rewriter.Write(
-            {space, NewRunCursor(storage, inputs.last(1), {slice.last_key, Timestamp{}})}));
-    outputs.insert(outputs.end(), rest.begin(), rest.end());
+    parts.push_back({space, {{{inputs.back()}, KeyAfter(slice.last_key)}}});
   }
-  co_return outputs;
-}
-
-bool Precedes(const TableInfo& a, const TableInfo& b) {
-  return std::tie(a.first_key, b.newest_ts) < std::tie(b.first_key, a.newest_ts);
 }
 
 // Gives the tables that must be read. One key's history may be of any length, so its tables above
@@ -112,20 +63,15 @@ void Replace(Tables& tables, std::ranges::subrange<Tables::iterator> inputs,
 
 Task<Status> MergeSlice(const Checkpoint& base, Rewriter& rewriter, Space space,
                         std::span<Run> runs, std::span<const Run> beneath, Slice slice) {
-  const Storage& storage = base.storage();
   const std::span<Run> upper = runs.first(runs.size() - 1);
-  const ClusterState& state = base.manifest().cut.state;
-  const Timestamp horizon = HorizonOf(space, state);
-  Tables kept;
-  std::deque<Tables> read;
-  const auto to_read = [&](std::span<const TableInfo> tables) -> const Tables& {
-    return read.emplace_back(ToRead(tables, horizon, rewriter.tuning(), kept));
+  const Timestamp horizon = HorizonOf(space, base.manifest().cut.state);
+  Part merge{space};
+  const auto to_read = [&](std::span<const TableInfo> tables) {
+    return ToRead(tables, horizon, rewriter.tuning(), merge.kept);
   };
-  std::vector<std::unique_ptr<RowCursor>> cursors;
   for (Run& run : upper) {
-    cursors.push_back(std::make_unique<BoundedCursor>(storage,
-                                                      to_read(Overlapping(run.tables, slice)),
-                                                      slice.first_key, KeyAfter(slice.last_key)));
+    merge.sources.push_back(
+        {to_read(Overlapping(run.tables, slice)), slice.first_key, KeyAfter(slice.last_key)});
   }
 
   // The last run's tables are taken whole, since their rows stay in it either way.
@@ -136,22 +82,29 @@ Task<Status> MergeSlice(const Checkpoint& base, Rewriter& rewriter, Space space,
     whole = {std::min(slice.first_key, inputs.front().first_key),
              std::max(slice.last_key, inputs.back().last_key)};
   }
-  cursors.push_back(NewRunCursor(storage, to_read(inputs)));
-  std::ranges::sort(kept, Precedes);
+  merge.sources.push_back({to_read(inputs)});
+  std::ranges::sort(merge.kept, Precedes);
   const bool older_beneath = std::ranges::any_of(
       beneath, [&](const Run& run) { return !Overlapping(run.tables, whole).empty(); });
-  CO_ASSIGN_OR_RETURN(Tables merged,
-                      co_await rewriter.Write({space, NewMergingCursor(std::move(cursors)),
-                                               RowFilter(space, state, older_beneath), kept}));
-  merged.insert(merged.end(), kept.begin(), kept.end());
+  merge.drops = older_beneath ? Part::Drops::kDeadRows : Part::Drops::kDeadRowsAndDeletes;
+
+  // What each upper run gets back is the parts from the end of the one before, to its own end.
+  std::vector<Part> parts = {merge};
+  std::vector<size_t> ends;
+  for (Run& run : upper) {
+    KeepOutside(space, Overlapping(run.tables, slice), slice, parts);
+    ends.push_back(parts.size());
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<Tables> written, co_await WriteParts(rewriter, std::move(parts)));
+
+  Tables& merged = written.front();
+  merged.insert(merged.end(), merge.kept.begin(), merge.kept.end());
   std::ranges::sort(merged, Precedes);
   Replace(target, inputs, merged);
-
-  for (Run& run : upper) {
-    const auto overlapping = Overlapping(run.tables, slice);
-    CO_ASSIGN_OR_RETURN(const Tables outside,
-                        co_await WriteOutside(storage, rewriter, space, overlapping, slice));
-    Replace(run.tables, overlapping, outside);
+  for (size_t run = 0, part = 1; run < upper.size(); ++run) {
+    Tables outside;
+    for (; part < ends[run]; ++part) std::ranges::copy(written[part], std::back_inserter(outside));
+    Replace(upper[run].tables, Overlapping(upper[run].tables, slice), outside);
   }
   co_return kOk;
 }

@@ -39,6 +39,12 @@ Task<Result<std::vector<TableInfo>>> Rewriter::Write(Rewrite rewrite) {
   co_return tables;
 }
 
+void Rewriter::Absorb(const WrittenPart& written) {
+  for (const TableInfo& table : written.tables) absorbed_bytes_ += table.size;
+  for (const BlobEdit& edit : written.blobs) ledger_.Absorb(edit);
+  for (const auto& [hash, key] : written.sample_keys) sample_keys_.emplace(hash, key);
+}
+
 Status Rewriter::Pass(const RowView& row, Rewrite& rewrite, RunWriter& writer) {
   if (rewrite.on_read) RETURN_IF_ERROR(rewrite.on_read(row));
   if (rewrite.filter.Keeps(row)) {
@@ -69,7 +75,7 @@ Task<Status> Rewriter::EndTurn(RunWriter& writer) {
 
 Task<Result<std::vector<BlobEdit>>> Rewriter::Finish(Counter& written_bytes) {
   CO_RETURN_IF_ERROR(co_await uploader_.Finish());
-  written_bytes.Add(uploader_.table_bytes());
+  written_bytes.Add(uploader_.table_bytes() + absorbed_bytes_);
   co_return ledger_.Edits();
 }
 

@@ -31,12 +31,18 @@ class Rewriter {
   // `blobs` says which are draining.
   Rewriter(Job job, const StorageTuning& tuning, const std::vector<BlobInfo>& blobs)
       : job_(std::move(job)),
+        draining_(blobs),
         uploader_(job_.base->storage(), tuning, job_.ticket, job_.upload_lane, job_.room),
         mover_(uploader_, ledger_, blobs, job_.unreadable_value) {}
 
   // Fails with kUnavailable once the job is cancelled.
   Task<Result<std::vector<TableInfo>>> Write(Rewrite rewrite);
 
+  // Counts what another rewriter has written for the same job.
+  void Absorb(const WrittenPart& written);
+
+  const Job& job() const { return job_; }
+  const std::vector<BlobInfo>& draining() const { return draining_; }
   const StorageTuning& tuning() const { return uploader_.storage().tuning; }
   Uploader& uploader() { return uploader_; }
   BlobLedger& ledger() { return ledger_; }
@@ -53,6 +59,8 @@ class Rewriter {
   Future<Done> Rest(uint64_t built_bytes);
 
   Job job_;
+  std::vector<BlobInfo> draining_;
+  uint64_t absorbed_bytes_ = 0;
   Uploader uploader_;
   BlobLedger ledger_;
   ValueMover mover_;

@@ -50,25 +50,6 @@ bool MayFollow(const TableInfo& previous, const TableInfo& table) {
           previous.oldest_ts > table.newest_ts);
 }
 
-// Checks what readers take for granted.
-Status CheckTables(const Tree& tree, std::string_view name) {
-  absl::flat_hash_set<ObjectId> listed;
-  for (const Space space : kSpaces) {
-    for (const Run& run : tree.runs(space)) {
-      const TableInfo* previous = nullptr;
-      for (const TableInfo& table : run.tables) {
-        if (!IsSound(table) || !listed.insert(table.id).second ||
-            (previous != nullptr && !MayFollow(*previous, table))) {
-          return MakeError(ErrorCode::kCorrupt, "{} has an impossible entry for {}", name,
-                           ObjectName(ObjectKind::kTable, table.id));
-        }
-        previous = &table;
-      }
-    }
-  }
-  return kOk;
-}
-
 bool IsSound(const std::vector<OwnedRange>& ranges) {
   return ranges.empty() || (ranges.front().first_key.empty() &&
                             std::ranges::adjacent_find(ranges, std::greater_equal(),
@@ -146,6 +127,24 @@ std::optional<Bytes> PlaceInChain(const Storage& storage, const Manifest& previo
 }
 
 }  // namespace
+
+Status CheckTables(const Tree& tree, std::string_view name) {
+  absl::flat_hash_set<ObjectId> listed;
+  for (const Space space : kSpaces) {
+    for (const Run& run : tree.runs(space)) {
+      const TableInfo* previous = nullptr;
+      for (const TableInfo& table : run.tables) {
+        if (!IsSound(table) || !listed.insert(table.id).second ||
+            (previous != nullptr && !MayFollow(*previous, table))) {
+          return MakeError(ErrorCode::kCorrupt, "{} has an impossible entry for {}", name,
+                           ObjectName(ObjectKind::kTable, table.id));
+        }
+        previous = &table;
+      }
+    }
+  }
+  return kOk;
+}
 
 Task<Result<Manifest>> LoadManifest(Storage storage, CheckpointRef ref, const Manifest* known) {
   const std::string name = ManifestName(ref);

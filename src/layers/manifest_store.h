@@ -31,4 +31,7 @@ Task<Result<size_t>> ReadBackDelta(Storage storage, CheckpointRef ref);
 Task<Result<std::vector<CheckpointRef>>> ListManifests(Store& store, Lane lane,
                                                        std::string_view prefix = kManifestPrefix);
 
+// Checks what readers take for granted. Fails with kCorrupt, and blames `name`.
+Status CheckTables(const Tree& tree, std::string_view name);
+
 }  // namespace varve

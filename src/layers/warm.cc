@@ -149,6 +149,7 @@ void Checkpoint::TellCache() const {
     }
   }
   storage_.cache->SetRanges(manifest_.ranges, std::move(tables));
+  storage_.cache->ExpectTables(WholeTables());
 }
 
 // A read asks the newest runs first, and most often to no avail, so they gain the most.
@@ -191,7 +192,6 @@ Task<Status> Checkpoint::LoadHashIndexes() const {
 }
 
 Task<> Checkpoint::LoadIndexes() const {
-  TellCache();
   // After a failure, readers load what they need, and the next pickup tries again.
   if ((co_await LoadHashIndexes()).ok()) {
     std::vector<const TableInfo*> tables;
@@ -208,7 +208,6 @@ Task<> Checkpoint::LoadIndexes() const {
 }
 
 Task<bool> Checkpoint::Warm(const Checkpoint& previous, Duration leisure) const {
-  TellCache();
   std::vector<const TableInfo*> tables = NewTables(manifest_.tree, previous.manifest_.tree);
   std::erase_if(tables, [this](auto* table) { return IsLeftToOthers(*storage_.cache, *table); });
   uint64_t bytes = 0;

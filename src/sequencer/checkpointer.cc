@@ -229,7 +229,9 @@ Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr
           .ticket = began,
           .cancelled = cancelled_,
           .bytes_per_second = bytes_per_second_,
-          .room = reserve.room()};
+          .room = reserve.room(),
+          .part_threads = options_.compressors,
+          .delegate = options_.delegate};
   if (!cut) job.upload_lane = Lane::kCompaction;
   if (coming_ != nullptr) job.coming_sample_keys = coming_->new_sample_keys;
   if (fill_bytes_per_second_ > static_cast<double>(options_.tuning->hurry_bytes_per_second)) {

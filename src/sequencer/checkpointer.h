@@ -24,8 +24,10 @@ class Checkpointer {
   struct Options {
     Executor* flush = nullptr;
     Executor* compaction = nullptr;
-    // Jobs use these too while generations fill faster than `hurry_bytes_per_second`.
+    // The parts of compactions run on these. Jobs compress there too while generations fill faster
+    // than `hurry_bytes_per_second`.
     std::vector<Executor*> compressors;
+    Job::Delegate delegate;
     const Tuning* tuning = nullptr;
     Reserve* reserve = nullptr;
     // A client may be waiting for a checkpoint that reaches this far.

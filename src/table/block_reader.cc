@@ -70,7 +70,8 @@ Task<Status> BlockReader::Fetch(uint64_t limit) {
 }
 
 WindowStream::Options BlockReader::PlanRead(uint64_t limit) {
-  WindowStream::Options read{.lane = options_.lane, .limit = limit};
+  WindowStream::Options read{
+      .lane = options_.lane, .limit = limit, .least_lead_bytes = options_.lead_bytes};
   const uint64_t estimate = std::min<uint64_t>(options_.read_ahead_bytes, kMaxReadAheadBytes);
   // The first read is the caller's estimate of all that it needs, so later ones start smaller.
   uint64_t wish = fetched_bytes_ == 0 || estimate == 0 ? estimate : fetched_bytes_ / 2;

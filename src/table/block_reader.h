@@ -25,6 +25,7 @@ class BlockReader {
     // If set, the reader goes on with the windows that the scan's last page left there.
     ReadAhead* scan = nullptr;
     ReadAhead::Blocks blocks = ReadAhead::Blocks::kData;
+    uint64_t lead_bytes = 0;  // As in TableReadOptions.
   };
 
   static constexpr size_t kExpectedBlocks = MemoryCache::kHops + 1;

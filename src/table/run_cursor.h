@@ -30,6 +30,9 @@ struct TableReadOptions {
   ReadBudget::Reservation* reservation = nullptr;
   // If set, the cursor is one page of that scan, and shares its windows with the other pages.
   ReadAhead* scan = nullptr;
+  // Once a cursor that is no scan's has had to wait, it asks for at least this much before it is
+  // needed, as far as the storage's pool has room.
+  uint64_t lead_bytes = 0;
 };
 
 // A cursor over one table, or several as they are in a run. They and `storage` must outlive it.

@@ -24,6 +24,8 @@ StorageTuning DrawTuning(uint64_t seed) {
 // Writes at random, while a flush and a compaction overlap and commit in any order.
 class JobsProperty : public testing::TestWithParam<uint64_t> {
  protected:
+  void Exercise();
+
   void WriteSome() {
     // A window of keys, so that some runs overlap and some do not.
     const uint64_t width = random_.Spread(1, keys_);
@@ -117,7 +119,7 @@ class JobsProperty : public testing::TestWithParam<uint64_t> {
   std::optional<TestTree::Done> compaction_;
 };
 
-TEST_P(JobsProperty, ReadsMatchAPlainMapAndNothingIsLeftBehind) {
+void JobsProperty::Exercise() {
   for (int round = 0; round < 120 && !HasFailure(); ++round) {
     if (random_.Chance(0.4)) WriteSome();
     if (random_.Chance(0.15)) MoveHorizons();
@@ -135,6 +137,13 @@ TEST_P(JobsProperty, ReadsMatchAPlainMapAndNothingIsLeftBehind) {
   for (uint64_t key = 0; key < keys_; ++key) tree_.Delete(fmt::format("key/{:04}", key));
   Settle();
   EXPECT_EQ(tree_.objects().Names().size(), 1) << "only the manifest is left";
+}
+
+TEST_P(JobsProperty, ReadsMatchAPlainMapAndNothingIsLeftBehind) { Exercise(); }
+
+TEST_P(JobsProperty, ReadsMatchAPlainMapWhenStepsAreWrittenInPieces) {
+  tree_.SetPartThreads(2 + (GetParam() % 3));
+  Exercise();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, JobsProperty, testing::Range<uint64_t>(0, 60));

@@ -90,6 +90,7 @@ TestTree::Done TestTree::RunFlush() {
 TestTree::Done TestTree::RunCompaction(Chore chore) {
   Job job = NewJob();
   job.chore = chore;
+  job.part_threads.assign(part_threads_, &box_.executor());
   return {job.ticket, box_.Run(Compact(job))};
 }
 

@@ -46,6 +46,9 @@ class TestTree {
     checkpoint_ = std::make_shared<const Checkpoint>(storage_, checkpoint_->manifest());
   }
 
+  // Compactions then write their steps in this many pieces at once.
+  void SetPartThreads(size_t threads) { part_threads_ = threads; }
+
   Done RunFlush();
   Done RunCompaction(Chore chore = Chore::kMerge);
   // A failed job changes nothing.
@@ -92,6 +95,7 @@ class TestTree {
   Storage storage_;
   std::shared_ptr<std::atomic<bool>> cancelled_ = std::make_shared<std::atomic<bool>>();
 
+  size_t part_threads_ = 0;
   Timestamp now_{1};
   ClusterState state_;
   std::shared_ptr<const Checkpoint> checkpoint_;

@@ -59,6 +59,7 @@ Leader::Leader(NodeContext& node)
                     {.flush = node.shared.environment.flush,
                      .compaction = node.shared.environment.compaction,
                      .compressors = node.shared.environment.compressors,
+                     .delegate = part_orders_.delegate(),
                      .tuning = &node.shared.tuning,
                      .reserve = &reserve_,
                      .awaited_ts = [this] { return sequencer_.cut_asked_ts(); },

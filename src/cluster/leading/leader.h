@@ -7,6 +7,7 @@
 #include "cluster/context/context.h"
 #include "cluster/leading/downstream.h"
 #include "cluster/leading/due_writes.h"
+#include "cluster/leading/part_orders.h"
 #include "cluster/leading/prover.h"
 #include "sequencer/checkpointer.h"
 #include "sequencer/collector.h"
@@ -56,6 +57,7 @@ class Leader : public Role {
   Sequencer sequencer_;
   Prover prover_{node_, sequencer_, due_writes_};
   Collector collector_;
+  PartOrders part_orders_{node_.shared};
   Checkpointer checkpointer_;
   TaskScope tasks_;
 };

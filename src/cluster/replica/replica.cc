@@ -53,7 +53,7 @@ Task<Result<CheckpointPtr>> Open(Storage storage, CheckpointRef ref, CheckpointP
         co_await LoadManifest(storage, ref, previous ? &previous->manifest() : nullptr));
     checkpoint = std::make_shared<const Checkpoint>(storage, std::move(manifest));
   }
-  storage.cache->ExpectTables(checkpoint->WholeTables());
+  checkpoint->TellCache();
   if (previous && warming) co_await WarmForPickup(*checkpoint, *previous, *warming);
   if (previous && !warming) checkpoint->InheritHashIndexes(*previous);
   Executor::Current().tasks().Spawn(LoadIndexes(checkpoint));

@@ -3,6 +3,7 @@
 
 #include "base/counter.h"
 #include "cluster/leading/zone_relays.h"
+#include "compaction/jobs.h"
 #include "tests/scenarios/test_cluster.h"
 
 namespace varve::sim {
@@ -28,7 +29,7 @@ class OwnersTest : public testing::Test {
 
   OwnersTest() { WriteAll(); }
 
-  void WriteAll() {
+  void PutAll() {
     for (int first = 0; first < kKeys; first += 100) {
       Commit commit;
       for (int key = first; key < first + 100; ++key) {
@@ -38,6 +39,10 @@ class OwnersTest : public testing::Test {
       }
       ASSERT_TRUE(cluster_.leader().Submit(commit).ok());
     }
+  }
+
+  void WriteAll() {
+    PutAll();
     cluster_.Cycle();
     cluster_.RunFor(15s);
   }
@@ -150,6 +155,86 @@ TEST_F(OwnersTest, RangesEndOnceEveryDiskHoldsAll) {
   cluster_.RunFor(2s);
   cluster_.Cycle();
   EXPECT_THAT(Owners(cluster_.follower()), testing::IsEmpty());
+}
+
+// Rewrites every key, so that a purge of all the ranges is due at the next checkpoint but one.
+class OwnersMerge : public OwnersTest {
+ protected:
+  OwnersMerge() { WriteAll(); }
+
+  void BeginPurge() {
+    PutAll();
+    cluster_.RunFor(2s);
+    cluster_.Checkpoint();
+  }
+
+  void ExpectPurgedAndWhole() {
+    cluster_.WaitUntil([this] { return !NeedsCompaction(*cluster_.leader().view()->checkpoint); },
+                       "the purge", 30s);
+    cluster_.Cycle();
+    const Tree tree = cluster_.leader().view()->checkpoint->manifest().tree;
+    EXPECT_EQ(tree.row_runs.size(), 1);
+    // It has no cache, so the store must have every table.
+    TestNode& fresh = cluster_.AddNode();
+    EXPECT_EQ(fresh.Scan().size(), kKeys);
+    ExpectAllAt(fresh);
+  }
+
+  uint64_t passed_over() { return cluster_.times_reached("compaction.owner_passed_over"); }
+};
+
+TEST_F(OwnersMerge, OwnersWriteTheirRangesAndKeepWhatTheyWrote) {
+  const uint64_t before = cluster_.times_reached("compaction.owner_wrote_part");
+  BeginPurge();
+  ExpectPurgedAndWhole();
+  EXPECT_GT(cluster_.times_reached("compaction.owner_wrote_part"), before + 20);
+  EXPECT_EQ(passed_over(), 0);
+}
+
+TEST_F(OwnersMerge, TheLeaderWritesThePartsOfAnOwnerThatDies) {
+  Pause pause("owner.written");
+  BeginPurge();
+  cluster_.node(pause.WaitUntilReached()).Kill();
+  ExpectPurgedAndWhole();
+  EXPECT_EQ(passed_over(), 1);
+}
+
+TEST_F(OwnersMerge, AnOwnerThatAnswersButNeverEndsIsGivenUp) {
+  Pause pause("owner.ordered");
+  BeginPurge();
+  pause.WaitUntilReached();
+  ExpectPurgedAndWhole();
+  EXPECT_EQ(passed_over(), 1);
+}
+
+TEST_F(OwnersMerge, AFrozenOwnerCannotSpoilWhatTheLeaderWroteInItsPlace) {
+  Pause pause("owner.ordered");
+  BeginPurge();
+  TestNode& owner = cluster_.node(pause.WaitUntilReached());
+  pause.Release();
+  owner.Freeze();
+  cluster_.RunFor(10s);
+  EXPECT_EQ(passed_over(), 1);
+  owner.Thaw();
+  ExpectPurgedAndWhole();
+}
+
+TEST_F(OwnersMerge, TablesThatAnOwnerWroteToAnotherStoreAreNotCommitted) {
+  Pause pause("owner.written", "", /*limit=*/1000);
+  BeginPurge();
+  pause.WaitUntilReached();
+  cluster_.RunFor(500ms);
+  std::set<std::string> used;
+  const Tree tree = cluster_.leader().view()->checkpoint->manifest().tree;
+  for (const varve::Run& run : tree.row_runs) {
+    for (const TableInfo& table : run.tables) used.insert(ObjectName(ObjectKind::kTable, table.id));
+  }
+  for (const std::string& name : cluster_.store().Names("tables/")) {
+    if (!used.contains(name)) cluster_.store().Remove(name);
+  }
+  pause.Release();
+  ExpectPurgedAndWhole();
+  EXPECT_GE(passed_over(), 1);
 }
 
 TEST(ZoneRelays, AnotherZoneGetsOneRelayOfItsOwn) {
