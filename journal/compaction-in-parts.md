@@ -1,7 +1,5 @@
 # Compaction in parts
 
-**Built and tested, but not applied.** It is [a patch](patches/compaction-in-parts.patch). It came too late for a whole run of CI.
-
 ## The problem
 
 One thread of the leader writes every step of compaction, and reads nothing ahead. On a store 30 ms away that gives about 40 MB/s when its disk holds the inputs, and 9 when it does not. Flushes alone write 25 at 100,000 writes a second.
@@ -50,7 +48,6 @@ in time, so the next suspect is the flush, which is one stream, and whose commit
 
 ## What is left
 
-- Rule C4 in `docs/rules.md`, which the patch's comments cite: an owner writes under its job's ticket, and replies on that order's link once all is durable; the leader commits only what it finds in its own store.
 - A run under TSan, and a fuzzer for orders.
 - The random simulator has dead, frozen and slow owners, but only a scenario has one with another store.
 - Flushes in parts.
