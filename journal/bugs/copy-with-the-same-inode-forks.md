@@ -1,8 +1,8 @@
 # A copy whose `cluster` has the same inode number becomes a second cluster
 
-State: open
+State: fixed
 
-Cost: none yet
+Cost: moving a store's files into another folder needs one `varve takeover --store-has-moved`. Renaming the folder does not.
 
 **Found by** a [model-made review](../review-of-users-and-owners.md), on real processes. Release 0.4.0 compares the same number.
 
@@ -18,7 +18,7 @@ Cost: none yet
 **Cause.** A directory's [birth](copy-at-the-same-address-forks.md) is the bare inode number of `cluster`. A new file system gives out its numbers in a fixed order, so the same steps give the same number.
 The comparison of machines does not help on one machine, in containers or behind NFS.
 
-**Options.** None was built.
+**Options.**
 
 | Option | Against it |
 | --- | --- |
@@ -26,6 +26,6 @@ The comparison of machines does not help on one machine, in containers or behind
 | Log that time in a field of its own, and compare it where both sides have one | It needs care for mounts that report none. It cures only the new volume. |
 | Log the inode of the store's folder too | It cures only the hard links, since the root of every ext4 volume has the same inode. |
 
-The last two together would cure both.
+**Fix.** The last two together, as `StoreFolder`. A leader of 0.4.0 drops the field, and then only the inode of `cluster` is compared, as before. On a mount that gives no time of birth, only the two inodes are.
 
-**Test.** `test_a_cluster_and_its_hard_linked_copy_do_not_both_take_writes` in `tests/e2e/durability/test_own_store.py` is expected to fail.
+**Tests.** `test_a_cluster_and_its_hard_linked_copy_do_not_both_take_writes` and `test_node_on_a_new_volume_with_the_same_inodes_does_not_lead`, in `tests/e2e/durability/test_own_store.py`.

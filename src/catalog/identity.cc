@@ -66,9 +66,8 @@ Task<Status> ClaimStore(Store& store, Identity identity) {
 
 Task<Result<std::optional<Site>>> FindSite(Store& store, std::string url) {
   if (url.empty()) co_return std::nullopt;
-  CO_ASSIGN_OR_RETURN(const StorePlace place,
-                      co_await FindPlace(store, url, std::string(kIdentityName)));
-  co_return Site{place, FindHost(url)};
+  CO_ASSIGN_OR_RETURN(const Site site, co_await Locate(store, url, std::string(kIdentityName)));
+  co_return site;
 }
 
 Task<Result<std::vector<Round>>> MakeFirstRounds(Store& store, ClusterId cluster) {
@@ -91,10 +90,7 @@ Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, 
     state.lost_history = {ts + 1us, Timestamp::Max()};
     state.restored_on = *restored_on;
   }
-  if (site) {
-    state.residence = {.place = site->place};
-    state.host = site->host;
-  }
+  if (site) state.Reside(0, *site);
   const Manifest manifest{.ref = {.nonce = Executor::Current().Random()},
                           .cut = {.time = {ts}, .state = state},
                           .tree = std::move(tree)};

@@ -238,16 +238,15 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   CO_ASSIGN_OR_RETURN(cache_, Cache::Open(*store_, identity.id, cache));
   CO_RETURN_IF_ERROR(co_await OpenSeat(identity.id));
   read_ahead_ = std::make_unique<ReadAheadPool>(cache.memory_bytes);
-  const auto find_place = [this] {
-    return FindPlace(*store_, options_.store.url, std::string(kIdentityName));
+  const auto locate = [this] {
+    return Locate(*store_, options_.store.url, std::string(kIdentityName));
   };
-  CO_ASSIGN_OR_RETURN(const auto place, co_await OutwaitMisses<StorePlace>(*store_, find_place));
+  CO_ASSIGN_OR_RETURN(const Site site, co_await OutwaitMisses<Site>(*store_, locate));
   const Storage storage{.store = &*owned_store_,
                         .cache = cache_.get(),
                         .cluster = identity.id,
                         .read_ahead = read_ahead_.get(),
-                        .place = place,
-                        .host = FindHost(options_.store.url)};
+                        .site = site};
   protocol_.Call([&] {
     node_ = std::make_unique<Node>(
         NodeEnvironment{.storage = storage,

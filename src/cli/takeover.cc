@@ -31,11 +31,10 @@ Task<Status> TakeOverAndReport(Store& store, TakeoverOptions options) {
   }
   CO_RETURN_IF_ERROR(identity);
   OwnedStore owned(store, kIdentityName, identity->id);
-  CO_ASSIGN_OR_RETURN(const StorePlace place,
-                      co_await FindPlace(store, options.store.url, std::string(kIdentityName)));
-  CO_ASSIGN_OR_RETURN(
-      const std::optional<PassedOver> gone,
-      co_await TakeOver(owned, identity->id, options.given, place, FindHost(options.store.url)));
+  CO_ASSIGN_OR_RETURN(const Site site,
+                      co_await Locate(store, options.store.url, std::string(kIdentityName)));
+  CO_ASSIGN_OR_RETURN(const std::optional<PassedOver> gone,
+                      co_await TakeOver(owned, identity->id, options.given, site));
   if (gone && gone->lost) {
     fmt::print(
         "Any write with a timestamp from {} to {} is lost, and those timestamps are refused from "

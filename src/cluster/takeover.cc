@@ -191,7 +191,7 @@ class Takeover {
     if (!won_) co_return co_await Stand();
     // The operator may run this first, and then move the disk or rename its machine.
     Storage on_any_machine = storage_;
-    on_any_machine.host.reset();
+    if (on_any_machine.site) on_any_machine.site->host.reset();
     CO_RETURN_IF_ERROR(co_await LeaveVacant(on_any_machine, tailer_));
     done_ = true;
     co_return kOk;
@@ -288,9 +288,8 @@ class Takeover {
 }  // namespace
 
 Task<Result<std::optional<PassedOver>>> TakeOver(Store& store, ClusterId cluster, Assurances given,
-                                                 std::optional<StorePlace> place,
-                                                 std::optional<StoreHost> host) {
-  Takeover takeover({.store = &store, .cluster = cluster, .place = place, .host = host}, given);
+                                                 std::optional<Site> site) {
+  Takeover takeover({.store = &store, .cluster = cluster, .site = site}, given);
   co_return co_await takeover.Run();
 }
 

@@ -33,11 +33,10 @@ struct PassedOver : Panel {
 // Closes the gate, outwaits the panel in the place of a dismissal (D5), and begins an epoch that
 // any node may take over. Gives the panel that it has passed over, or nothing if the log ends with
 // none. It first watches the log for a while, and fails with kInvalid if anyone is still writing
-// it. So it does if `place` or `host` shows the store to be a copy, unless it is said to have
+// it. So it does if `site` shows the store to be a copy, unless it is said to have
 // moved, and if a durable panel's tail would be lost, unless that is accepted.
 Task<Result<std::optional<PassedOver>>> TakeOver(Store& store, ClusterId cluster,
                                                  Assurances given = {},
-                                                 std::optional<StorePlace> place = {},
-                                                 std::optional<StoreHost> host = {});
+                                                 std::optional<Site> site = {});
 
 }  // namespace varve

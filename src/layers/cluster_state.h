@@ -34,7 +34,7 @@ struct Settings {
   // `varve init` gives a cluster some on S3, and none in a directory (journal/seats.md).
   uint32_t deputies = 0;
   OptionalFields optional_fields;
-  // Unset means kStore. With kDeputies a commit takes about 2 ms in place of three requests to the
+  // Unset means kStore. With kDeputies a commit takes a few ms in place of three requests to the
   // store, and outlasts a stall of it. It is off because the loss of all the panel's disks then
   // loses the last writes. Turn it on where the store is far away (journal/durable-panel.md).
   std::optional<Durability> durability;
@@ -121,6 +121,12 @@ inline constexpr size_t kReignsRemembered = 32;
 inline constexpr size_t kMostStandstills = 32;
 
 struct ClusterState {
+  void Reside(int64_t epoch, const Site& site) {
+    residence = {epoch, site.place};
+    host = site.host;
+    folder = site.folder;
+  }
+
   // Only a node that reads this format may use the store. It rises when the operator says so.
   FormatNumber format = NewestFormat();
   Settings settings;
@@ -156,6 +162,7 @@ struct ClusterState {
   // What each takeover that accepted a loss may have lost, oldest first, until the horizon passes
   // it. The clock goes on from the end of the last (H9).
   std::vector<TimeSpan> lost_tails;
+  std::optional<StoreFolder> folder;  // Of the residence.
 };
 
 // Whether a value from the store or from a peer is one that a node could have written. Sums and

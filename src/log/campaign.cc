@@ -387,9 +387,7 @@ Task<Status> Campaign::Create(std::string name, Bytes bytes, Promise<Done> store
 }
 
 Task<Status> LeaveVacant(const Storage& storage, const Tailer& tailer) {
-  std::optional<Site> site;
-  if (storage.place) site = {*storage.place, storage.host};
-  Record record = VacancyRecord(tailer.next(), site);
+  Record record = VacancyRecord(tailer.next(), storage.site);
   // Nothing confirms it, so the start's mark is never raised.
   if (const auto start = tailer.last_latches()) record.latches = {start->gate, start->marks};
   return CreateExactly(*storage.store, RecordName(record.position),

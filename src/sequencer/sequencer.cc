@@ -85,8 +85,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
   HearStore();
   BeginReign({view->leadership->epoch.nonce, view->applied_ts()}, clock_.Read().ts, state_);
   state_.residence.reset();
-  if (storage.place) state_.residence = {epoch_.number, *storage.place};
-  state_.host = storage.host;
+  if (storage.site) state_.Reside(epoch_.number, *storage.site);
   state_changed_ = true;
 }
 

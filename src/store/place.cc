@@ -1,5 +1,7 @@
 #include "store/place.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/utsname.h>
 
 #include <filesystem>
@@ -14,17 +16,6 @@
 
 namespace varve {
 namespace {
-
-Result<StorePlace> PlaceOfFile(const std::filesystem::path& path) {
-  struct stat status{};
-  utsname machine{};
-  std::error_code failure;
-  const std::string whole = std::filesystem::absolute(path, failure).lexically_normal();
-  if (failure || stat(path.c_str(), &status) != 0 || uname(&machine) != 0) {
-    return SystemError("stat", path.native());
-  }
-  return StorePlace{Checksum(machine.nodename + whole), status.st_ino};
-}
 
 std::string Variable(const char* name) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing sets any.
@@ -44,17 +35,34 @@ bool HasMachinesOwnName() {
   return stat("/proc/self/ns/uts", &status) == 0 && status.st_ino == kFirstNamespace;
 }
 
-}  // namespace
-
-std::optional<StoreHost> FindHost(const std::string& url) {
-  const auto path = DirectoryOf(url);
-  utsname machine{};
-  if (!path || !HasMachinesOwnName() || uname(&machine) != 0) return std::nullopt;
-  const Result<File> directory = File::OpenDirectory(*path, /*create=*/false);
+std::optional<StoreHost> HostOf(const File& directory, const utsname& machine) {
   const Result<std::string> boot = ReadBootId();
-  if (!directory.ok() || !boot.ok() || !IsOnLocalMount(*directory)) return std::nullopt;
+  if (!HasMachinesOwnName() || !boot.ok() || !IsOnLocalMount(directory)) return std::nullopt;
   return StoreHost{Checksum(machine.nodename), Checksum(*boot)};
 }
+
+Result<Site> SiteOfFile(const std::filesystem::path& folder, const std::string& object) {
+  const std::filesystem::path path = folder / object;
+  struct statx status{};
+  utsname machine{};
+  std::error_code failure;
+  const std::string whole = std::filesystem::absolute(path, failure).lexically_normal();
+  if (failure || statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 ||
+      uname(&machine) != 0) {
+    return SystemError("stat", path.native());
+  }
+  ASSIGN_OR_RETURN(const File directory, File::OpenDirectory(folder, /*create=*/false));
+  ASSIGN_OR_RETURN(const struct stat of_folder, directory.Stat());
+  std::optional<Timestamp> made;
+  if ((status.stx_mask & STATX_BTIME) != 0) {
+    made = Timestamp{} + status.stx_btime.tv_sec * 1s + status.stx_btime.tv_nsec / 1000 * 1us;
+  }
+  return Site{{Checksum(machine.nodename + whole), status.stx_ino},
+              HostOf(directory, machine),
+              StoreFolder{of_folder.st_ino, made}};
+}
+
+}  // namespace
 
 Result<std::string> ReadBootId() {
   constexpr const char* kPath = "/proc/sys/kernel/random/boot_id";
@@ -63,8 +71,8 @@ Result<std::string> ReadBootId() {
   return boot;
 }
 
-Task<Result<StorePlace>> FindPlace(Store& store, std::string url, std::string object) {
-  if (const auto directory = DirectoryOf(url)) co_return PlaceOfFile(*directory / object);
+Task<Result<Site>> Locate(Store& store, std::string url, std::string object) {
+  if (const auto directory = DirectoryOf(url)) co_return SiteOfFile(*directory, object);
   CO_ASSIGN_OR_RETURN(const S3Settings settings, S3Settings::Parse(url, Variable));
   const NameRange range(object.substr(0, object.size() - 1), object);
   CO_ASSIGN_OR_RETURN(const auto listed, co_await store.List("", range, Lane::kClient));
@@ -76,7 +84,7 @@ Task<Result<StorePlace>> FindPlace(Store& store, std::string url, std::string ob
   }
   const uint64_t key = Checksum(settings.bucket + "/" + settings.prefix);
   const Timestamp date = listed.back().modified.value_or(Timestamp{});
-  co_return StorePlace{Checksum(settings.host, key), Checksum(std::to_string(date.value), key)};
+  co_return Site{{Checksum(settings.host, key), Checksum(std::to_string(date.value), key)}};
 }
 
 }  // namespace varve

@@ -29,20 +29,38 @@ struct StoreHost {
   uint64_t boot = 0;
 };
 
-// Where a process found its store.
-struct Site {
-  StorePlace place;
-  std::optional<StoreHost> host;
+// What tells a directory from a copy in which the object has the same inode. A copy made of hard
+// links has another folder, and one on a new volume has a younger object.
+struct StoreFolder {
+  bool IsApartFrom(const StoreFolder& other) const {
+    return inode != other.inode ||
+           (object_made && other.object_made && object_made != other.object_made);
+  }
+
+  uint64_t inode = 0;
+  std::optional<Timestamp> object_made;  // Some mounts do not say.
 };
 
-// Unset unless the store is on a local file system. Unset in a container too, whose name may be new
-// at each start.
-std::optional<StoreHost> FindHost(const std::string& url);
+// Where a process found its store.
+struct Site {
+  // By all that both know.
+  bool IsApartFrom(const Site& other) const {
+    return place.IsApartFrom(other.place) ||
+           (host && other.host && host->IsApartFrom(*other.host)) ||
+           (folder && other.folder && folder->IsApartFrom(*other.folder));
+  }
+
+  StorePlace place;
+  // Unset unless the store is on a local file system. Unset in a container too, whose name may be
+  // new at each start.
+  std::optional<StoreHost> host;
+  std::optional<StoreFolder> folder;  // Unset for a bucket.
+};
 
 // What the kernel has drawn at its start.
 Result<std::string> ReadBootId();
 
 // `object` is one that is never written again. Fails with kNotFound if the store does not list it.
-Task<Result<StorePlace>> FindPlace(Store& store, std::string url, std::string object);
+Task<Result<Site>> Locate(Store& store, std::string url, std::string object);
 
 }  // namespace varve

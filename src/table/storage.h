@@ -59,8 +59,7 @@ struct Storage {
   std::atomic<uint64_t>* progress = nullptr;
   // If null, each page of a scan reads only for itself.
   ReadAheadPool* read_ahead = nullptr;
-  std::optional<StorePlace> place;
-  std::optional<StoreHost> host;
+  std::optional<Site> site;
 
   void NoteProgress() const {
     if (progress != nullptr) ++*progress;

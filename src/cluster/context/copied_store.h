@@ -10,15 +10,13 @@ namespace varve {
 inline std::optional<Site> LastSite(const ClusterState& state, const Tail& tail) {
   const std::optional<Residence>& last = state.residence;
   if (!last || tail.last_takeover > last->epoch) return tail.takeover_site;
-  return Site{last->place, state.host};
+  return Site{last->place, state.host, state.folder};
 }
 
 // Whether that was elsewhere than `own` (O5).
 inline bool MayBeACopy(const Storage& own, const ClusterState& state, const Tail& tail) {
   const std::optional<Site> last = LastSite(state, tail);
-  if (!last) return false;
-  return (own.place && own.place->IsApartFrom(last->place)) ||
-         (own.host && last->host && own.host->IsApartFrom(*last->host));
+  return last && own.site && own.site->IsApartFrom(*last);
 }
 
 }  // namespace varve

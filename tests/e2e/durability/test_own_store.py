@@ -318,17 +318,34 @@ def test_a_cluster_and_an_image_of_its_disk_do_not_both_take_writes(start_cluste
     expect_one_cluster(cluster.nodes)
 
 
-@pytest.mark.xfail(raises=ForkError, reason="journal/bugs/copy-with-the-same-inode-forks.md")
 def test_a_cluster_and_its_hard_linked_copy_do_not_both_take_writes(start_cluster, store, tmp_path):
     cluster = start_cluster(nodes=1, store=store)
     original = cluster.leader()
     original.stop()
     shutil.copytree(store, tmp_path / "copy", copy_function=os.link)
     staging = cluster.add_node(wait=False, store=tmp_path / "copy")
-    wait_until(lambda: staging.process.poll() is not None or staging.call("SET", "k", "staged"))
-    if staging.process.poll() is None:
-        raise ForkError
     expect_exit(staging, "--store-has-moved")
+
+
+def test_node_on_a_new_volume_with_the_same_inodes_does_not_lead(start_cluster, store, tmp_path):
+    real, copy, point = (tmp_path / name for name in ("real", "copy", "point"))
+
+    def fill(volume, *reading):
+        subprocess.run(["mkfs.ext4", "-q", volume, "256M"], check=True)
+        on_image(volume, point, "--version")
+        script = (
+            f"cp -a {store}/cluster {point} && cp -an {store}/. {point} && ls -i {point}/cluster"
+        )
+        command = [*reading, *with_image(volume, point), "sh", "-c", script]
+        return subprocess.run(command, check=True, capture_output=True).stdout.split()[-2]
+
+    inode = fill(real)
+    assert on_image(real, point, "takeover", "--store", point, "--store-has-moved").returncode == 0
+    assert fill(copy, *with_image(real, store)) == inode
+    cluster = start_cluster(nodes=0, store=point)
+    expect_exit(cluster.add_node(wait=False, prefix=with_image(copy, point)), "--store-has-moved")
+    original = cluster.add_node(prefix=with_image(real, point))
+    wait_until(lambda: original.call("SET", "k", "real"))
 
 
 def in_a_container(name):
