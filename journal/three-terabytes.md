@@ -53,3 +53,8 @@ a correct `TOOOLD` in 2 of 24 seeds, and in none without.
 - **A node's memory** reached 2.9 GiB with a cache of 1 GiB, while ingest was full at 640 MiB.
 
 Disk caches of a tenth of the tables, and more than 40 million rows, were not run.
+
+## The question for a machine that runs nothing else
+
+Do tables, objects and memory stay level on the 3 TB under 30 minutes of the peak's writes, with no refusal? The run above was starved of CPU, and so would another be on a shared machine.
+The 3 TB must cross loopback, so the smallest rig that answers this is one machine of 32 cores.
