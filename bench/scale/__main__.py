@@ -7,7 +7,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from . import bandwidth, distant, large, separation, steady, terabytes
+from . import bandwidth, carrier, distant, large, separation, steady, terabytes
 from .figures import Figures
 from .plan import Plan
 
@@ -16,6 +16,7 @@ BENCHMARKS: dict[str, Callable[[Plan], Figures]] = {
     "growth": large.growth,
     "tiny": large.tiny,
     "terabytes": terabytes.terabytes,
+    "carrier": carrier.carrier,
     "join": large.join,
     "steady": steady.steady,
     "bandwidth": bandwidth.bandwidth,

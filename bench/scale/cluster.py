@@ -1,6 +1,7 @@
 """Nodes on loopback over a directory store, which a benchmark may watch, kill and restart."""
 
 import contextlib
+import os
 import re
 import shutil
 import subprocess
@@ -8,8 +9,10 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import redis
+from rig.blob_server import STORE, BlobServer, blob_server
 from rig.nodes import BINARY, LocalNode
 from rig.ports import LOOPBACK, Ports
 from rig.processes import flags, wait_for
@@ -129,3 +132,18 @@ def new_cluster(plan: Plan, nodes: int, init: Options, serve: Options) -> Iterat
             node.start()
             started.append(node)
         yield Cluster(store, started)
+
+
+@contextlib.contextmanager
+def cluster_on_blob_server(
+    plan: Plan, nodes: int, serve: Options
+) -> Iterator[tuple[BlobServer, Cluster]]:
+    """With the main job's retention, and untrusted clocks. The store takes no time at first."""
+    init = {"store": STORE, "retention": "60s"}
+    serve = {"store": STORE, "trust-clock": False, **serve}
+    with (
+        blob_server() as server,
+        mock.patch.dict(os.environ, server.client_environment()),
+        new_cluster(plan, nodes, init, serve) as cluster,
+    ):
+        yield server, cluster

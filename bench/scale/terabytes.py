@@ -1,23 +1,21 @@
 """The whole 3 TB, loaded into bench/blob_server, and then the peak's writes on it."""
 
 import contextlib
-import os
 import statistics
 from collections.abc import Iterator
 from dataclasses import dataclass
-from unittest import mock
 
-from rig.blob_server import LIKE_S3, STORE, BlobServer, blob_server
+from rig.blob_server import LIKE_S3, BlobServer
 
-from .cluster import Cluster, new_cluster
+from .cluster import Cluster, cluster_on_blob_server
 from .figures import Figure, Figures
 from .job import Job, start_job, wait_ms, wrong_answers
 from .plan import GIB, MIB, Plan
 
 SHIPMENTS = 40_000_000
-NODES = 3
+NODES = 6
 # Together they hold the tables, as docs/sizing.md asks.
-DISK_CACHE_BYTES = 6 * GIB
+DISK_CACHE_BYTES = 3600 * MIB
 SECONDS_BETWEEN_SAMPLES = 10
 # A thing is level if the last third of the run has no more than this times the middle third's.
 LEVEL = 1.05
@@ -46,17 +44,14 @@ def loaded(plan: Plan, seconds: int) -> Iterator[tuple[BlobServer, Cluster, Job]
         "documents": plan.keys(SHIPMENTS),
         "sparse-documents": True,
         "audit-share": 0.01,
-        "reads": plan.per_second(5000),
+        "reads": plan.per_second(35_000),
         "writes": plan.per_second(25_000),
         "scans": 0,
+        "threads": plan.per_second(12),  # For the load.
         "length": f"{seconds}s",
     }
-    init = {"store": STORE, "retention": "60s"}
-    serve = {"store": STORE, "cache-disk": DISK_CACHE_BYTES, "trust-clock": False}
     with (
-        blob_server() as server,
-        mock.patch.dict(os.environ, server.client_environment()),
-        new_cluster(plan, NODES, init, serve) as cluster,
+        cluster_on_blob_server(plan, NODES, {"cache-disk": DISK_CACHE_BYTES}) as (server, cluster),
         start_job(cluster, options) as job,
     ):
         server.set(**LIKE_S3)
