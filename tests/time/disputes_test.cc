@@ -78,6 +78,17 @@ TEST(Leap, KeepsLateCommitsFromAges) {
   EXPECT_TRUE(shows(5s));
 }
 
+// The two share a line, since the leap puts the dates of both in doubt.
+TEST(Leap, DelaysNoAgeForAPromptBatchThatFollowsALateOne) {
+  Calendar calendar{.lines = {Calendar::Line::Quiet(kStart)}};
+  calendar.Add({.first = kStart + 1s, .last = kStart + 1001ms, .sent_by = 7h, .awaited = 2s});
+  calendar.Add({.first = kStart + 3s, .last = kStart + 3001ms, .sent_by = 7h, .awaited = 1ms});
+  ASSERT_EQ(calendar.lines.size(), 2U);
+  EXPECT_EQ(calendar.BlurredFrom(kStart + 2s), kStart + 1s);
+  EXPECT_EQ(calendar.BlurredFrom(kStart + 4s), std::nullopt);
+  EXPECT_EQ(calendar.InEffectAt(kStart + 4s, kStart + 3001ms), kStart + 4s);
+}
+
 TEST(Dispute, KeepsALateCommitHiddenOnceItsLineIsJoinedToOthers) {
   for (const bool by_horizon : {true, false}) {
     Calendar calendar{.lines = {Calendar::Line::Quiet(kStart)}};

@@ -321,7 +321,8 @@ std::optional<Timestamp> Calendar::BlurredFrom(Timestamp ts) const {
 }
 
 Timestamp Calendar::LateUntil(const Line& line, Timestamp dated_ts) const {
-  if (line.disputed) return line.anchor;
+  // Their holds are of their first batches alone.
+  if (line.disputed || line.blur > 0s) return line.anchor;
   return &line == &lines.back() ? std::max(line.until, dated_ts) : line.until;
 }
 
