@@ -51,6 +51,25 @@ Its price is that a crash of all three with one disk lost needs an operator. At 
 
 After a reboot of all three, a candidate still waits 32 s (D4). The model shows no need for that while one disk is current, but the wait is all that protects reads if all three are images.
 
+## Old disks
+
+At first any undamaged disk was taken to be current, so [an old one could vouch for two damaged ones](bugs/old-disk-vouches-for-damaged-ones.md).
+
+| Option | Verdict |
+| --- | --- |
+| Refuse if any damaged disk goes further than the longest tail | One flipped bit on the disk that was ahead would call for an operator. |
+| Refuse only if every damaged disk does | One of them may be old too, and then hides the other's evidence. |
+| A mark on the disk after each sync | It tells a damaged last group from a torn one, but costs a write, and a rollback takes the mark too. |
+| **Join the disks' entries, and refuse while one lies beyond a gap** | A flipped bit needs an operator only in a group that no other disk has, with another after it. Disks that lie about their syncs leave just that. |
+| **Records and entries say how far all seats had synced** | About 10 bytes each. A copy of a disk from before the store's last record is known to be old, whatever the others show. |
+| Ask the running followers what they have applied | Not built. They already exit with `CORRUPT`, and a crash of all seats seldom spares them. |
+
+A slot and an index do not show that the last entry of a slot is missing, so entries are also numbered through their epoch.
+
+What is left needs all three disks to lose their last writes, with no sound group after them, and to go back no further than the store's last record. Nothing on the disks or in the store then differs from a crash a moment earlier.
+
+The simulator's damage amid other faults now spares a group that may be on one disk alone and is not its last, since no operator acts there. The last phase of a run damages any group, on every disk at once.
+
 ## What is refused after a loss
 
 The lost span begins after the last batch that was kept. It has a list of its own in the state: the span of a restore could not be shared, since a second loss would have replaced the first.
@@ -83,8 +102,9 @@ A cluster with the default deputies had a leader 32 s after a reboot of all thre
 | --- | --- | --- |
 | One candidate, two batches, two records in any order | 2.2 million | Yes |
 | The same with one record and failed syncs | 0.5 million | Yes |
+| The same with one record and damaged disks | 0.2 million | Yes |
 | Two candidates and two leaders, one batch each | 0.2 million | Yes |
 | The same with a record each | 15 million | No: it takes a minute. It held. |
 
-Twenty-three variants that each lack one rule fail. Its first counterexample was its own: two candidates shared the count of old disks, so each could meet a different one.
+Twenty-five variants that each lack one rule fail. Its first counterexample was its own: two candidates shared the count of old disks, so each could meet a different one.
 It leaves out liveness, dates, split batches, cuts and collection, which the simulator has.

@@ -15,11 +15,12 @@ mtype = {
   H4_OLD_PANEL_ENDS, H4_NEW_PANEL_CONFIRMED, H4_NO_EARLIER_PANEL,
   H6_SEAL, H6_SAME_PROCESS,
   H7_EVERY_DISK, H7_EMPTY_IS_NO_ANSWER, H7_LONGEST, H7_CHECKSUMS, H7_NO_SEAT_AFTER_RESTART,
+  H7_NO_GAP, H7_STORE_SHOWS_OLD_DISKS,
   H8_START_NAMES_TAIL, H8_TAIL_BEFORE_START, H8_NAME_OF_ITS_OWN, H8_TAIL_REPLACES_RECORDS,
   H9_COMMITS_LAPSE, H9_LOSS_IS_NAMED,
-  ONE_DISK_IS_CURRENT, /* An assumption. */
+  ONE_DISK_IS_CURRENT, /* An assumption: one shows its last batch, or the store shows that none does. */
   TAIL_FROM_LIVE_SEAT, TAIL_DESPITE_OLD_DISK, TAIL_DESPITE_TORN_DISK, TAIL_OVER_LATER_RECORD,
-  START_WITH_TAIL_PASSED_OVER, SECOND_EPOCHS_TAIL, TAKEOVER_LOSES
+  START_WITH_TAIL_PASSED_OVER, SECOND_EPOCHS_TAIL, TAKEOVER_LOSES, GAP_IS_FILLED
 }
 #include "variants.pml"
 
@@ -46,6 +47,9 @@ typedef Epoch {
 Epoch epoch[2];
 /* For each record of each epoch: its last batch, and the panel that it names. */
 byte upto[6], names[6];
+#ifdef DAMAGE
+byte on_all_seats[6]; /* And the last batch that it says that this panel has confirmed. */
+#endif
 
 /* Start n ends epoch `previous` with `stored` batches from its records, and `kept` in all. */
 typedef Start {
@@ -81,7 +85,10 @@ inline check_promise() {
 inline send(id) {
   E.sent++;
   upto[3 * e + E.sent] = E.closed;
-  names[3 * e + E.sent] = id
+  names[3 * e + E.sent] = id;
+#ifdef DAMAGE
+  when(SITS && E.acknowledged > SAFE(e), on_all_seats[3 * e + E.sent] = E.acknowledged)
+#endif
 }
 
 #define DROPPABLE (LACKS(H3_DROP_ONLY_CONFIRMED) -> upto[3 * e + E.sent] : SAFE(e))
@@ -171,6 +178,14 @@ proctype Disk(byte s) {
 
 #define PANEL names[3 * e + last]
 
+#ifdef DAMAGE
+#define ON_ALL_SEATS on_all_seats[3 * e + last]
+#define note_whole(s, top) whole = MAX(whole, 1 + (seat[s].panel == PANEL -> top : 0))
+#else
+#define ON_ALL_SEATS 0
+#define note_whole(s, top) whole = 1
+#endif
+
 inline take_tail(s, top) {
   if
   :: seat[s].panel == PANEL && top > upto[3 * e + last] && (top > kept || LACKS(H7_LONGEST)) ->
@@ -188,22 +203,36 @@ inline take_tail(s, top) {
     how = (GOAL -> TAIL_FROM_LIVE_SEAT : 0) \
   }
 
-/* A current disk shows that its process has ended. An old or damaged one, or an image of one that
- * is still in use, shows any part of what the seat has had. The candidate cannot tell which. */
+inline take_disk(s, top) {
+  take_tail(s, top);
+  note_whole(s, top)
+}
+
+/* A current disk shows that its process has ended. An old one, one whose last groups are damaged,
+ * or an image of one that is still in use, shows any part of what the seat has had. The candidate
+ * cannot tell which. Damage to an earlier group leaves a gap. */
 inline read_disk(s) {
   if
+#ifdef DAMAGE
   :: d_step {
-       !IS_OWN_PROCESS(s) -> take_tail(s, seat[s].held);
+       !IS_OWN_PROCESS(s) && seat[s].panel == PANEL && seat[s].held > upto[3 * e + last] + 1 ->
+       take_tail(s, seat[s].held - 2);
+       beyond_gap = MAX(beyond_gap, seat[s].held)
+     }
+#endif
+  :: d_step {
+       !IS_OWN_PROCESS(s) -> take_disk(s, seat[s].held);
+       assert(seat[s].panel > PANEL || whole > ON_ALL_SEATS || WITHOUT);
        when(GOAL && seat[s].torn && !how, how = TAIL_DESPITE_TORN_DISK)
      }
   :: atomic {
-       (spoiled | BIT(s)) != 3 || LACKS(ONE_DISK_IS_CURRENT) ->
+       (spoiled | BIT(s)) != 3 || ON_ALL_SEATS || LACKS(ONE_DISK_IS_CURRENT) ->
        spoiled = spoiled | BIT(s);
        how = (GOAL -> TAIL_DESPITE_OLD_DISK : 0);
        if
-       :: true -> take_tail(s, seat[s].held)
-       :: seat[s].held > 0 -> take_tail(s, seat[s].held - 1)
-       :: true -> take_tail(s, 0)
+       :: true -> take_disk(s, seat[s].held)
+       :: seat[s].held > 0 -> take_disk(s, seat[s].held - 1)
+       :: true -> take_disk(s, 0)
        fi
      }
   :: LACKS(H7_EMPTY_IS_NO_ANSWER)
@@ -217,6 +246,8 @@ inline read_disk(s) {
 proctype Candidate(byte n) {
   byte e, last, kept;
   byte spoiled; /* A bit for each disk that was not current. */
+  byte whole; /* One more than the last batch of any disk with no gap. */
+  byte beyond_gap; /* The last batch of a disk that lacks the one before. */
   bool unsound, loses, bare; /* The last: the epoch that it ends has only its start. */
   mtype how;
   /* Whatever it read earlier is put to the test below, so it reads and claims in one step. */
@@ -236,7 +267,16 @@ proctype Candidate(byte n) {
   :: !bare && PANEL ->
      if
      :: seal(0) :: seal(1)
-     :: read_disk(0); read_disk(1)
+     :: read_disk(0); read_disk(1);
+        d_step {
+          whole && (spoiled != 3 || whole <= ON_ALL_SEATS || LACKS(ONE_DISK_IS_CURRENT)) &&
+          (whole > ON_ALL_SEATS || LACKS(H7_STORE_SHOWS_OLD_DISKS)) &&
+          (kept + 1 >= beyond_gap || LACKS(H7_NO_GAP)) ->
+          reach(GAP_IS_FILLED, kept + 1 == beyond_gap && E.acknowledged == beyond_gap);
+          when(kept + 1 == beyond_gap, kept = beyond_gap);
+          whole = 0;
+          beyond_gap = 0
+        }
      :: d_step { E.lapsed = true; loses = true } /* An operator accepts the loss. */
      fi
   fi;

@@ -57,6 +57,44 @@ Task<Result<std::vector<const Write*>>> AcceptLoss(Stage& stage, Store& store, b
   co_return writes;
 }
 
+Error NobodyLeads() { return {ErrorCode::kNoLeader, "nobody leads after it"}; }
+
+bool IsLed(Stage& stage) {
+  const Machine& leader = stage.Leader();
+  return leader.serving() && leader.view()->leading && leader.view()->leader_has_written;
+}
+
+Task<bool> AwaitLeader(Stage& stage, Duration patience) {
+  for (const Instant deadline = Now() + patience; !IsLed(stage); co_await Sleep(10ms)) {
+    if (Now() > deadline) co_return false;
+  }
+  co_return true;
+}
+
+// No disk is sound, but one still has its last group. Either nothing is lost, or it is named.
+Task<Status> SpoilEveryDisk(Stage& stage, Client& client, Panel panel,
+                            std::vector<const Write*> acknowledged) {
+  spdlog::info("FAULT: every seat's disk is old or damaged");
+  Random& random = stage.random();
+  const std::string& not_old = random.Pick(panel.seats).name;
+  for (Machine& machine : stage.machines) {
+    if (std::ranges::count(panel.seats, machine.name(), &Panel::Seat::name) == 0) continue;
+    machine.Kill();
+    SeatDrive& drive = machine.seat_drive();
+    drive.CutPower();
+    const bool old = machine.name() != not_old && random.Chance(0.5);
+    old ? drive.RollBack(random.Spread(1, 16)) : drive.LeaveGaps(random.OneOf({0.1, 0.5, 1.0}));
+    machine.Start();
+  }
+  if (!co_await AwaitLeader(stage, kWaitForOperator + kTimeToLead)) {
+    const std::unique_ptr<Store> store = stage.store().SimStore::Connect(stage.outside());
+    CO_ASSIGN_OR_RETURN(acknowledged,
+                        co_await AcceptLoss(stage, *store, /*a_disk_is_left=*/false, acknowledged));
+    if (!co_await AwaitLeader(stage, kTimeToLead)) co_return NobodyLeads();
+  }
+  co_return co_await ExpectKept(stage, client, std::move(acknowledged));
+}
+
 Task<Status> LoseThePanel(Stage& stage, Client& client) {
   const uint64_t changes = PanelChanges(stage);
   co_await Sleep(kSteadyTime);
@@ -71,9 +109,12 @@ Task<Status> LoseThePanel(Stage& stage, Client& client) {
   // Otherwise a record in flight may name others.
   if (!last->panel || PanelChanges(stage) != changes) co_return kOk;
 
+  const bool durable = last->panel->durable.has_value();
+  if (durable && stage.random().Chance(0.3)) {
+    co_return co_await SpoilEveryDisk(stage, client, *last->panel, std::move(acknowledged));
+  }
   const bool reboots = stage.random().Chance(0.5);
   spdlog::info("FAULT: the panel {}", reboots ? "reboots" : "is gone for good");
-  const bool durable = last->panel->durable.has_value();
   const std::string& lost_first = stage.random().Pick(last->panel->seats).name;
   bool a_disk_is_left = false;
   for (Machine& machine : stage.machines) {
@@ -89,18 +130,16 @@ Task<Status> LoseThePanel(Stage& stage, Client& client) {
     }
     machine.Start();
   }
-  const auto led = [&] {
-    const Machine& leader = stage.Leader();
-    return leader.serving() && leader.view()->leading && leader.view()->leader_has_written;
-  };
   co_await Sleep(kWaitForOperator);
-  if (led()) co_return Error{ErrorCode::kInvalid, "a node leads with no word from the panel"};
+  if (IsLed(stage))
+    co_return Error{ErrorCode::kInvalid, "a node leads with no word from the panel"};
 
   const std::unique_ptr<Store> store = stage.store().SimStore::Connect(stage.outside());
   if (reboots) {
     const Instant outwaited_at = Now() + kTimeToOutwait;
     co_await Sleep(30s - kWaitForOperator);
-    if (led()) co_return Error{ErrorCode::kInvalid, "a node leads before the panel has lapsed"};
+    if (IsLed(stage))
+      co_return Error{ErrorCode::kInvalid, "a node leads before the panel has lapsed"};
     co_await SleepUntil(outwaited_at);
   } else if (durable) {
     CO_ASSIGN_OR_RETURN(acknowledged,
@@ -108,9 +147,7 @@ Task<Status> LoseThePanel(Stage& stage, Client& client) {
   } else {
     CO_RETURN_IF_ERROR(co_await TakeOver(*store, stage.cluster_id()));
   }
-  for (const Instant deadline = Now() + kTimeToLead; !led(); co_await Sleep(10ms)) {
-    if (Now() > deadline) co_return Error{ErrorCode::kNoLeader, "nobody leads after it"};
-  }
+  if (!co_await AwaitLeader(stage, kTimeToLead)) co_return NobodyLeads();
   co_return co_await ExpectKept(stage, client, std::move(acknowledged));
 }
 

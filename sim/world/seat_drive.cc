@@ -1,6 +1,7 @@
 #include "sim/world/seat_drive.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "custody/seat_frames.h"
@@ -20,6 +21,24 @@ std::string& FileIn(SeatDrive::Image& image, SeatFile file) {
 void Put(std::string& file, uint64_t offset, std::string_view bytes) {
   file.resize(std::max(file.size(), offset + bytes.size()));
   file.replace(offset, bytes.size(), bytes);
+}
+
+// The entries of the newest panel's sound groups, by number, each with what it says all had synced.
+std::map<uint64_t, uint64_t> EntriesIn(SeatDrive::Image image) {
+  std::map<PanelId, std::map<uint64_t, uint64_t>> panels;
+  for (const SeatFile half : {SeatFile::kEvenHalf, SeatFile::kOddHalf}) {
+    for (const SeatGroup& group : GroupsIn(Bytes(std::move(FileIn(image, half))))) {
+      for (const SeatEntry& entry : group.entries) panels[group.panel][entry.number] = entry.synced;
+    }
+  }
+  return panels.empty() ? std::map<uint64_t, uint64_t>() : panels.rbegin()->second;
+}
+
+// Most of a block is padding, so the byte is near the start of one.
+void Spoil(std::string& half, size_t block, Random& random) {
+  if (const size_t at = block * kSeatBlockBytes + random.Below(40); at < half.size()) {
+    half[at] = static_cast<char>(~half[at]);
+  }
 }
 
 }  // namespace
@@ -112,12 +131,30 @@ void SeatDrive::RollBack(size_t writes) {
 void SeatDrive::Damage() {
   Image image = synced_;
   std::string& half = FileIn(image, random_.OneOf({SeatFile::kEvenHalf, SeatFile::kOddHalf}));
-  // Most of a block is padding, so the byte is near the start of one.
-  const size_t block = random_.Below(half.size() / kSeatBlockBytes + 1);
-  if (const size_t at = block * kSeatBlockBytes + random_.Below(40); at < half.size()) {
-    half[at] = static_cast<char>(~half[at]);
+  Spoil(half, random_.Below(half.size() / kSeatBlockBytes + 1), random_);
+  const auto left = EntriesIn(image);
+  uint64_t on_all_seats = 0;
+  for (const auto& [number, synced] : left) on_all_seats = std::max(on_all_seats, synced);
+  const auto is_lone_gap = [&](uint64_t number) {
+    return number > on_all_seats && !left.contains(number) &&
+           left.upper_bound(number) != left.end();
+  };
+  if (std::ranges::none_of(EntriesIn(synced_) | std::views::keys, is_lone_gap)) {
+    Replace(std::move(image));
   }
-  Replace(std::move(image));
+}
+
+void SeatDrive::LeaveGaps(double share) {
+  const auto before = EntriesIn(synced_);
+  if (before.empty()) return;
+  for (const SeatFile half : {SeatFile::kEvenHalf, SeatFile::kOddHalf}) {
+    for (size_t block = 0; block * kSeatBlockBytes < FileIn(synced_, half).size(); ++block) {
+      if (!random_.Chance(share)) continue;
+      Image image = synced_;
+      Spoil(FileIn(image, half), block, random_);
+      if (EntriesIn(image).contains(before.rbegin()->first)) Replace(std::move(image));
+    }
+  }
 }
 
 }  // namespace varve::sim

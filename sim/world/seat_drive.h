@@ -40,8 +40,11 @@ class SeatDrive {
   void Replace(Image image);
   // Takes back up to so many of the last writes to the tail, though they were synced.
   void RollBack(size_t writes);
-  // Spoils one byte of the tail, if there is any.
+  // Spoils one byte of the tail, if there is any. It leaves no gap that the other seats may be
+  // unable to fill, since that needs an operator (H7).
   void Damage();
+  // Spoils about this share of the groups, but not the last.
+  void LeaveGaps(double share);
 
  private:
   class Handle;

@@ -1,12 +1,10 @@
 #include "custody/seat_frames.h"
 
 #include <algorithm>
-#include <optional>
 
 #include <boost/endian/conversion.hpp>
 
 #include "base/envelope.h"
-#include "base/hooks.h"
 
 namespace varve {
 namespace {
@@ -65,17 +63,12 @@ SeatTail TailOnDisk(const Panel& panel, Slot after, std::span<const SeatHolder> 
     return group.panel != panel.id || std::ranges::count(tail.seats, group.process) == 0;
   });
   std::ranges::sort(groups, {}, &SeatGroup::number);
-  std::optional<uint64_t> next;
   for (SeatGroup& group : groups) {
     tail.confirmed = std::max(tail.confirmed, group.confirmed);
-    std::erase_if(group.entries, [after](const SeatEntry& entry) { return entry.slot <= after; });
-    if (group.entries.empty()) continue;
-    const bool follows =
-        next ? group.number == *next : group.entries.front().BeginsSlotAfter(after);
-    tail.damaged |= !follows && !PLANTED_BUG("gap_in_seat_passed_over");
-    if (tail.damaged) continue;
-    next = group.number + 1;
-    std::ranges::move(group.entries, std::back_inserter(tail.entries));
+    for (SeatEntry& entry : group.entries) {
+      tail.reach = entry.number;
+      if (entry.slot > after) tail.entries.push_back(std::move(entry));
+    }
   }
   return tail;
 }

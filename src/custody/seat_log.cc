@@ -138,6 +138,7 @@ class SeatLog::State : public std::enable_shared_from_this<State> {
           entry.BeginsSlotAfter(held_.empty() ? confirmed_ : held_.back().slot) ||
           (!held_.empty() && place == std::pair(held_.back().slot, held_.back().index + 1));
       if (!follows) return Error{ErrorCode::kInvalid, "the seat lacks an earlier entry"};
+      reach_ = entry.number;
       held_.push_back(entry);
       unwritten_.push_back(std::move(entry));
     }
@@ -149,6 +150,7 @@ class SeatLog::State : public std::enable_shared_from_this<State> {
     held_.clear();
     unwritten_.clear();
     confirmed_ = {};
+    reach_ = 0;
     last_slots_ = {};
     on_disk_.reset();
     const Error replaced{ErrorCode::kExists, "the seat has been taken for a later panel"};
@@ -205,6 +207,7 @@ class SeatLog::State : public std::enable_shared_from_this<State> {
     SeatTail tail{.seats = {self_.value_or(0)}, .live = true};
     if (panel != panel_) return tail;
     tail.confirmed = confirmed_;
+    tail.reach = reach_;
     if (confirmed_ > after) return tail;
     std::ranges::copy_if(held_, std::back_inserter(tail.entries),
                          [after](const SeatEntry& entry) { return entry.slot > after; });
@@ -222,7 +225,7 @@ class SeatLog::State : public std::enable_shared_from_this<State> {
     }
     const std::lock_guard lock(mutex_);
     reading->tail = TailOnDisk(panel, reading->after, holders_, std::move(groups));
-    reading->tail->damaged |= unreadable;
+    reading->tail->unreadable = unreadable;
     for (const auto& asker : std::exchange(reading->askers, {})) asker.Set(*reading->tail);
     if (unreadable && on_disk_ == reading) on_disk_.reset();
   }
@@ -239,6 +242,7 @@ class SeatLog::State : public std::enable_shared_from_this<State> {
   PanelId panel_;
   PanelId sealed_;
   Slot confirmed_;
+  uint64_t reach_ = 0;
   std::deque<SeatEntry> held_;
 
   // The newest of those, which wait for the write that is under way.

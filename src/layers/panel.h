@@ -42,6 +42,8 @@ struct Panel {
   // Set if its seats keep the log's tail, and may have acknowledged writes that the store lacks
   // (H2). It is never false, so that any other panel has the bytes that it had in format 3.
   std::optional<bool> durable;
+  // In a record: every seat had synced the SeatEntry with this number when it was sent (H7).
+  std::optional<uint64_t> synced;
 };
 
 inline bool IsSound(const Panel& panel) {

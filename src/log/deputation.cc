@@ -25,6 +25,14 @@ void Deputation::OnDismissed(PanelId id) { dismissed_ |= id == newest_; }
 
 void Deputation::OnBroken(PanelId id) { broken_ |= id == newest_; }
 
+void Deputation::OnSynced(PanelId id, uint64_t number) {
+  if (named_ && named_->id == id) named_->synced = std::max(SyncedBy(id), number);
+}
+
+uint64_t Deputation::SyncedBy(PanelId id) const {
+  return named_ && named_->id == id ? named_->synced.value_or(0) : 0;
+}
+
 bool Deputation::WantsChange() const {
   if (!named_) return !wanted_.empty();
   return named_->seats != wanted_ || named_->durable.has_value() != wants_durable_ || dismissed_ ||

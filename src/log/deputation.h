@@ -31,6 +31,11 @@ class Deputation {
   // A seat of this panel lacks a batch, so it can hold no more. It still vouches until it has been
   // named anew.
   void OnBroken(PanelId id);
+  // Every seat has synced the entry with this number. Later records that name the panel say so, and
+  // a disk that lacks it is then known to be old (H7).
+  void OnSynced(PanelId id, uint64_t number);
+  // The greatest such number, or zero.
+  uint64_t SyncedBy(PanelId id) const;
 
   // What the record that is about to be sent names. A leader's `last` names nobody.
   const std::optional<Panel>& OnSend(Slot slot, bool last);

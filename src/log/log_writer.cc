@@ -96,8 +96,10 @@ std::vector<SeatEntry> LogWriter::Split(const Bytes& batch, Duration lease, size
     const Bytes part = batch.Slice(offset, options_.record_bytes + (offset == 0 ? state_bytes : 0));
     offset += part.size();
     const bool last = offset == batch.size();
-    entries.push_back(
-        {next_.slot + std::ssize(waiting_), static_cast<uint32_t>(open_.size()), {part, last}});
+    entries.push_back({next_.slot + std::ssize(waiting_),
+                       static_cast<uint32_t>(open_.size()),
+                       {part, last},
+                       ++pieces_});
     open_.push_back({part, last});
     open_bytes_ += part.size();
     if (last) break;

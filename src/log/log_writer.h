@@ -119,6 +119,7 @@ class LogWriter {
   bool deposed_ = false;
   std::vector<BatchPart> open_;
   size_t open_bytes_ = 0;
+  uint64_t pieces_ = 0;  // In the whole epoch.
   // As of its last batch.
   Duration open_lease_{};
   Slot open_after_;

@@ -14,6 +14,9 @@ struct SeatEntry {
   Slot slot;
   uint32_t index = 0;  // From 0 in each slot.
   BatchPart part;
+  uint64_t number = 0;  // From 1 in each epoch.
+  // Every seat of the panel had synced the entry with this number when it was given this one.
+  uint64_t synced = 0;
 };
 
 // What one node has for one panel, beyond a given slot.
@@ -23,12 +26,14 @@ struct SeatTail {
   std::vector<ProcessId> seats;
   // The entries are from the memory of the seat's own process, so none can have been lost (H6).
   bool live = false;
-  // They lead on from that slot with no gap.
+  // In order. A damaged disk leaves gaps.
   std::vector<SeatEntry> entries;
-  // The disk has lost entries that it had synced, since it still shows later ones.
-  bool damaged = false;
+  // Some of the disk could not be read at all.
+  bool unreadable = false;
   // The leader had confirmed this record, and so earlier entries may have been dropped.
   Slot confirmed;
+  // The number of the last entry that it shows for the panel, in any slot.
+  uint64_t reach = 0;
 };
 
 }  // namespace varve

@@ -102,8 +102,11 @@ TEST_F(Seat, KeepsAllThatItAnsweredThroughAPowerCut) {
     CutPower();
     const SeatTail tail = Seal(confirmed);
     EXPECT_THAT(tail.seats, ElementsAre(kFirst));
-    EXPECT_FALSE(tail.live || tail.damaged);
-    EXPECT_GE(std::ssize(tail.entries), 2 * (round - confirmed));
+    EXPECT_FALSE(tail.live || tail.unreadable);
+    ASSERT_GE(std::ssize(tail.entries), 2 * (round - confirmed));
+    for (int64_t i = 0; i < 2 * (round - confirmed); ++i) {
+      EXPECT_EQ(PlacesIn(tail).at(i), fmt::format("{}.{}", confirmed + 1 + i / 2, i % 2));
+    }
   }
 }
 
@@ -122,15 +125,22 @@ TEST_F(Seat, CallsShareASync) {
   EXPECT_EQ(drive_.synced()[0].size(), 2 * kSeatBlockBytes);
 }
 
-TEST_F(Seat, SaysThatItIsDamagedAndGivesNothingBeyond) {
+TEST_F(Seat, GivesWhatLiesBeyondDamage) {
   for (uint32_t index = 0; index < 3; ++index) ASSERT_TRUE(Append({Entry(1, index)}).ok());
   sim::SeatDrive::Image image = drive_.synced();
   ++image[0][kSeatBlockBytes + 30];
   drive_.Replace(image);
   CutPower();
-  const SeatTail tail = Seal();
-  EXPECT_TRUE(tail.damaged);
-  EXPECT_THAT(PlacesIn(tail), ElementsAre("1.0"));
+  EXPECT_THAT(PlacesIn(Seal()), ElementsAre("1.0", "1.2"));
+}
+
+TEST_F(Seat, SaysHowFarItGotThoughTheStoreHasAll) {
+  SeatEntry entry = Entry(1);
+  entry.number = 7;
+  ASSERT_TRUE(Append({entry}).ok());
+  EXPECT_EQ(Seal(1).reach, 7);
+  CutPower();
+  EXPECT_EQ(Seal(1).reach, 7);
 }
 
 TEST_F(Seat, AnEmptyDiskSpeaksForNobody) {

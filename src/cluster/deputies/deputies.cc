@@ -132,6 +132,10 @@ void Deputies::Hold(PanelId panel, Slot confirmed, std::vector<SeatEntry> entrie
     OnBroken(panel);
     return held.Set(false);
   }
+  {
+    const std::lock_guard lock(mutex_);
+    entries.back().synced = deputation_.SyncedBy(panel);
+  }
   holds_.Spawn(AwaitSeats(*own_log_, {++holds_sent_, panel, confirmed, std::move(entries)},
                           std::move(sitting->second), std::move(held)));
 }
@@ -152,6 +156,10 @@ Task<> Deputies::AwaitSeats(OwnSeat& own, HoldEntries request, std::vector<Deput
     if (PLANTED_BUG("one_seat_is_enough")) break;
   }
   if (yes == false) OnBroken(request.panel);
+  if (yes == true) {
+    const std::lock_guard lock(mutex_);
+    deputation_.OnSynced(request.panel, request.entries.back().number);
+  }
   held.Set(yes == true && IsAwake());
 }
 

@@ -18,6 +18,7 @@ from images import after_a_boot, on_image, with_image
 # A panel whose disks may be images is outwaited for 32 s.
 LONG_PATIENCE = 180
 HALVES = ("tail-0", "tail-1")
+BLOCK = 4096
 
 
 class Seats:
@@ -130,6 +131,42 @@ def test_every_disk_gives_the_tail_though_two_are_old(seats):
     seats.start_all()
     seats.expect_nothing_lost()
     assert any("the seats hold the log up to" in node.log() for node in seats.cluster.nodes)
+
+
+def damage_all_but_the_last_group(directory):
+    """Each group is a block of 4 KiB here, and the halves have yet to take turns."""
+    half = directory / HALVES[0]
+    contents = bytearray(half.read_bytes())
+    last = len(contents.rstrip(b"\0")) // BLOCK * BLOCK
+    for block in range(0, last, BLOCK):
+        contents[block + 30] ^= 1
+    half.write_bytes(contents)
+
+
+@pytest.mark.parametrize("old_disks", [1, 3])
+def test_no_node_leads_without_the_tail_if_every_disk_is_old_or_damaged(seats, old_disks):
+    leader = seats.await_panel()
+    directories = [node.options["log_dir"] for node in seats.cluster.nodes]
+    halves = [directory / name for directory in directories for name in HALVES]
+    old = {half: half.read_bytes() for half in halves[: 2 * old_disks]}
+    seats.write(leader)
+    seats.cluster.checkpoint()
+    seats.write_a_tail()
+    seats.kill_all()
+    current = {half: half.read_bytes() for half in halves[:2]}
+    for half, contents in old.items():
+        half.write_bytes(contents)
+    for directory in directories[old_disks:]:
+        damage_all_but_the_last_group(directory)
+    seats.start_all()
+    node = seats.cluster.nodes[0]
+    wait_until(lambda: "is damaged, or is an old copy" in node.log(), "a refusal in the log")
+
+    node.kill()
+    for half, contents in current.items():
+        half.write_bytes(contents)
+    seats.start_all()
+    seats.expect_nothing_lost()
 
 
 def test_a_power_cut_of_every_seat_under_load_loses_nothing(no_seats, tmp_path):

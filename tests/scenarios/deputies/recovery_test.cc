@@ -202,6 +202,41 @@ TEST_P(EachCurrentDisk, IsEnoughOnceAllAreBack) {
   ExpectNothingLost();
 }
 
+TEST_F(Recovering, AnOldDiskDoesNotVouchForDamagedOnes) {
+  const SeatDrive::Image old = leader().seat_drive().synced();
+  const Timestamp last = WriteATail();
+  CutPanelsPower();
+  KillOthers();
+  leader().seat_drive().Replace(old);
+  for (const size_t index : {0, 1}) deputy(index).seat_drive().LeaveGaps(1);
+  StartAll();
+  cluster_.RunFor(1min);
+  ASSERT_FALSE(AnyLeads());
+  EXPECT_EQ(Outcome(RunTakeOver()), "ERR");
+  EXPECT_TRUE(RunTakeOver({.accepts_loss = true})->value().lost.value().Contains(last));
+}
+
+TEST_F(Recovering, TheStoreShowsThatEveryDiskIsOld) {
+  std::map<TestNode*, SeatDrive::Image> old;
+  for (TestNode* seat : seated_) old[seat] = seat->seat_drive().synced();
+  leader().Put("stored", "v");
+  cluster_.RunFor(1s);
+  WriteATail();
+  CutPanelsPower();
+  KillOthers();
+  const SeatDrive::Image current = leader().seat_drive().synced();
+  for (TestNode* seat : seated_) seat->seat_drive().Replace(old[seat]);
+  StartAll();
+  const std::string log = CaptureLog([this] { cluster_.RunFor(1min); });
+  ASSERT_FALSE(AnyLeads());
+  EXPECT_THAT(log, HasSubstr("is an old copy"));
+
+  leader().Kill();
+  leader().seat_drive().Replace(current);
+  StartAll();
+  ExpectNothingLost();
+}
+
 TEST_F(Recovering, CopiesOfAllTheDirectoriesDoAfterTheWait) {
   WriteATail();
   CutPanelsPower();
