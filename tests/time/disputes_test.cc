@@ -105,6 +105,16 @@ TEST(Dispute, KeepsALateCommitHiddenOnceItsLineIsJoinedToOthers) {
   }
 }
 
+TEST(Dispute, ThatLastsDoesNotCarryAFailoversDoubtAlong) {
+  Calendar calendar{.lines = {Calendar::Line::Quiet(kStart)}};
+  calendar.Add({.first = kStart + 1s, .last = kStart + 1001ms, .disputed = true, .blur = 15s});
+  for (Timestamp ts = kStart + 16s; ts < kStart + 1min; ts = ts + 1s) {
+    calendar.Add({ts, ts + 1ms, 0s, 0s, /*disputed=*/true});
+    calendar.Forget(ts - 2s);
+    EXPECT_EQ(calendar.BlurredFrom(ts + 2ms), std::nullopt);
+  }
+}
+
 TEST(Dispute, LeavesASuccessorInDoubtOfAConfirmationThatALeapCameBefore) {
   for (const Duration leap : {0s, 3s}) {
     const auto fast = [](Duration time, Duration more) {

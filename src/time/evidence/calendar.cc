@@ -88,19 +88,21 @@ Duration TimeInDoubt(const Line& line) {
   return line.doubt == 0s ? 0s : line.until - line.from + line.doubt;
 }
 
-// For one line in the place of all these.
+Timestamp HeldUntil(const Line& line) {
+  return line.held > 0s ? line.anchor + line.held : Timestamp{};
+}
+
+// For one line in the place of all these. Only the first batch of a disputed line was held, so its
+// hold does not move with its end.
 Duration Blur(std::span<const Line> lines) {
   Duration blur{};
   for (const Line& line : lines) {
-    if (const Duration late = std::max(line.held, line.blur); late > 0s) {
-      blur = std::max<Duration>({blur, line.until + late - lines.back().until, 1us});
-    }
+    if (line.held + line.blur == 0s) continue;
+    const Timestamp held_until = line.disputed ? HeldUntil(line) : line.until + line.held;
+    const Timestamp in_effect = std::max(held_until, line.until + line.blur);
+    blur = std::max<Duration>({blur, in_effect - lines.back().until, 1us});
   }
   return blur;
-}
-
-Timestamp HeldUntil(const Line& line) {
-  return line.held > 0s ? line.anchor + line.held : Timestamp{};
 }
 
 // Gives up the fewest dates that it can. To drop a line would leave them to the timeline, which is
