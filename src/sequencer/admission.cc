@@ -7,6 +7,7 @@
 #include "base/limits.h"
 #include "catalog/identity.h"
 #include "sequencer/judge.h"
+#include "sequencer/reaper.h"
 #include "store/absence.h"
 
 namespace varve {
@@ -14,6 +15,11 @@ namespace {
 
 // For the lookups of all connections together.
 constexpr size_t kMostLookupBytes = 64 * kMiB;
+
+// The reaper bounds its own rounds, which are no reason to refuse a client.
+size_t RoomFor(const Proposal& proposal) {
+  return proposal.id.origin == Reaper::kOwnOrigin ? 0 : proposal.bytes();
+}
 
 }  // namespace
 
@@ -56,7 +62,7 @@ void Admission::AddUndated(Proposal proposal, Witness witness) {
 }
 
 void Admission::Enter(std::deque<Entry>& queue, Proposal proposal, Witness witness) {
-  bytes_ += proposal.bytes();
+  bytes_ += RoomFor(proposal);
   not_afters_ += DeadlineOf(proposal.command).needs_store() ? 1 : 0;
   Entry& entry = queue.emplace_back(Entry{{std::move(proposal), Now()}});
   if (witness == Witness::kNone) return;
@@ -172,7 +178,7 @@ Admission::Arrival Admission::TakeFront(std::deque<Entry>& queue) {
 }
 
 void Admission::OnLeave(const Proposal& proposal) {
-  bytes_ -= proposal.bytes();
+  bytes_ -= RoomFor(proposal);
   not_afters_ -= DeadlineOf(proposal.command).needs_store() ? 1 : 0;
 }
 

@@ -17,8 +17,6 @@ namespace {
 
 Counter expired_keys("expired_keys", "Expired keys that this node has deleted as leader");
 
-// No node draws this as its origin, in practice.
-constexpr uint64_t kOwnOrigin = 0;
 // Small enough that no client's write waits long behind one.
 constexpr size_t kKeysPerCommit = 512;
 constexpr size_t kKeysPerRound = 16 * kKeysPerCommit;

@@ -17,6 +17,9 @@ namespace varve {
 // by then (E3).
 class Reaper {
  public:
+  // Of its proposals. No node draws this as its origin, in practice.
+  static constexpr uint64_t kOwnOrigin = 0;
+
   struct Handlers {
     std::function<ClusterTime()> read_clock;
     std::function<void(Proposal)> propose;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "sequencer/reaper.h"
 #include "tests/base/manual_executor.h"
 
 namespace varve {
@@ -32,6 +33,20 @@ TEST(Admission, AsksForEachDateAtOnceThoughTheLastNeededNoWait) {
     executor.PostAt(Now() + i * 1ms, [&] { admission.Add({}, Admission::Witness::kStore); });
   }
   executor.RunAll();
+}
+
+TEST(Admission, RefusesNoClientForTheReapersProposals) {
+  ManualExecutor executor;
+  const Executor::Enter enter(executor);
+  MockStore store;
+  const ViewCell views;
+  std::vector<uint64_t> refused;
+  Admission admission(store, views, /*limit_bytes=*/1,
+                      {.refuse = [&](WriteId id, const Error&) { refused.push_back(id.origin); }});
+  for (const uint64_t origin : {Reaper::kOwnOrigin, uint64_t{7}, uint64_t{8}}) {
+    admission.Add({.id = {origin}}, Admission::Witness::kNone);
+  }
+  EXPECT_THAT(refused, testing::ElementsAre(8));
 }
 
 }  // namespace
