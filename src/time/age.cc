@@ -79,7 +79,12 @@ Result<Timestamp> AtAge(const ReadRequest& request, const View& view, Instant no
       now < request.arrived + kDoubtPatience) {
     return NotYet();
   }
-  return plain < view.horizon() ? plain : ts;
+  if (plain < view.horizon()) return plain;
+  // The timeline's bounds on a write in doubt are as wide as the doubt, whatever the clocks did.
+  const auto is_in_doubt = [&](Duration earlier) {
+    return state.calendar.BlurredFrom(plain - earlier).has_value();
+  };
+  return is_in_doubt(0s) || is_in_doubt(2 * kClockTolerance) ? Blurred() : ts;
 }
 
 }  // namespace varve

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include <spdlog/spdlog.h>
 
@@ -103,13 +104,13 @@ ClusterClock::ClusterClock(Store& store, const View& view)
   }
   if (std::ranges::any_of(batches, &UndatedBatch::has_commits)) {
     readings_.Inherit(batches, {});  // For a cut that comes before the listing.
-    listing_.Spawn(Inherit(std::move(batches)));
+    listing_.Spawn(Inherit(std::move(batches), span_from_.ts));
   }
 }
 
 // If this node read these batches late, as after every node was down, only the store knows when
 // they were written.
-Task<> ClusterClock::Inherit(UndatedBatches batches) {
+Task<> ClusterClock::Inherit(UndatedBatches batches, Timestamp first_ts) {
   const std::string after = RecordName({batches.front().epoch, batches.front().slot});
   const Instant deadline = Now() + kListingPatience;
   std::map<std::string, std::optional<Timestamp>> dates;
@@ -131,8 +132,21 @@ Task<> ClusterClock::Inherit(UndatedBatches batches) {
     break;
   }
   for (UndatedBatch& batch : batches) batch.landed = dates[RecordName({batch.epoch, batch.slot})];
+  DoubtUnwitnessed(batches, first_ts);
   readings_.Inherit(batches, resolution + RoundingDoubt(store_), by_store);
   dater_.Inherit(std::move(batches));
+}
+
+// A batch that a panel confirmed may have no record of its own time, and its seats may all have
+// stood still. If this node did not see it soon either, nothing shows when it took effect.
+void ClusterClock::DoubtUnwitnessed(UndatedBatches& batches, Timestamp first_ts) const {
+  Timestamp seen = Timestamp::Max();
+  for (UndatedBatch& batch : batches | std::views::reverse) {
+    seen = std::min({seen, At(batch.read_at) - batch.age_when_read, batch.landed.value_or(seen)});
+    if (batch.has_commits && batch.may_precede_record && seen > batch.closed.ts + kClockTolerance) {
+      batch.in_doubt_until = first_ts;
+    }
+  }
 }
 
 ClusterTime ClusterClock::Read() const { return {std::max(At(Now()), last_), origin_.gained}; }

@@ -46,7 +46,9 @@ class ClusterClock {
   bool HasLoggedFreezes(Timestamp dated_ts) const { return dated_ts >= frozen_ts_; }
 
  private:
-  Task<> Inherit(UndatedBatches batches);
+  // `first_ts` is this leader's.
+  Task<> Inherit(UndatedBatches batches, Timestamp first_ts);
+  void DoubtUnwitnessed(UndatedBatches& batches, Timestamp first_ts) const;
   Timestamp At(Instant moment) const { return origin_.ts + Elapsed(origin_at_, moment); }
   Lead StoreLead() const;
   // Reads the wall clock for a batch with these verdicts.

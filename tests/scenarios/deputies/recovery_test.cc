@@ -237,6 +237,24 @@ TEST_F(Recovering, TheStoreShowsThatEveryDiskIsOld) {
   ExpectNothingLost();
 }
 
+// The whole panel might have stood still for most of the outage, and only then taken the writes.
+TEST_F(Recovering, AnAgeThatEndsInTheOutageIsInDoubtAndNoClockIsBlamed) {
+  cluster_.RunFor(5s);
+  WriteATail();
+  cluster_.RunFor(300ms);
+  CutPanelsPower();
+  KillOthers();
+  cluster_.RunFor(20s);
+  StartAll();
+  cluster_.Put("k", "new");
+  cluster_.RunFor(3s);
+  const Result<Page> in_outage = other().Connect().Range(When::Ago(10s), {});
+  ASSERT_EQ(Outcome(in_outage), "ERR");
+  EXPECT_THAT(in_outage.error().message, HasSubstr("as in a failover"));
+  EXPECT_EQ(other().Get(Shipment(9), When::Ago(2s)), std::string(10, 'v'));
+  EXPECT_EQ(other().Get(Shipment(0), When::Ago(27s)), kAbsent);
+}
+
 TEST_F(Recovering, CopiesOfAllTheDirectoriesDoAfterTheWait) {
   WriteATail();
   CutPanelsPower();
