@@ -84,16 +84,26 @@ Action DefineScan(CLI::App& command) {
   command.add_flag("--reverse", options->rows.scan.reverse, "Start at the highest key");
   command.add_flag("--keys-only", options->rows.scan.keys_only, "Fetch no values")
       ->excludes("--fields");
-  command.add_flag("--json", options->rows.json, "Print JSON Lines, as export does");
+  command.add_flag_callback(
+      "--json", [options] { options->rows.format = transfer::Format::kJsonLines; },
+      "Print JSON Lines, as export does");
   return [options] { return RunTask(WriteRows(*options, /*exporting=*/false)); };
 }
 
 Action DefineExport(CLI::App& command) {
   auto options = std::make_shared<Options>();
-  options->rows.json = true;
+  options->rows.format = transfer::Format::kJsonLines;
   command.add_option("file", options->path, "Where to write; by default, standard output")
       ->type_name("FILE");
   AddRowOptions(command, *options);
+  const auto set_format = [options](const std::string& word) {
+    if (word == "csv") options->rows.format = transfer::Format::kCsv;
+  };
+  command
+      .add_option_function<std::string>("--format", set_format,
+                                        "JSON Lines, or CSV for a spreadsheet")
+      ->check(CLI::IsMember({"jsonl", "csv"}))
+      ->default_str("jsonl");
   return [options] { return RunTask(WriteRows(*options, /*exporting=*/true)); };
 }
 

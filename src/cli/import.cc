@@ -24,6 +24,7 @@ struct Options {
   transfer::CsvOptions csv;
   std::string encoding;
   std::string prefix;
+  bool insert_only = false;
   bool partial = false;
   bool quiet = false;
 };
@@ -75,7 +76,7 @@ Result<transfer::ImportReport> ImportRows(const Options& options, transfer::RowP
   ASSIGN_OR_RETURN(client::Credentials credentials, options.cluster.LoadCredentials());
   ASSIGN_OR_RETURN(transfer::LineReader lines,
                    transfer::LineReader::Open(options.path, options.encoding));
-  transfer::Batcher batcher(lines, parser, options.prefix);
+  transfer::Batcher batcher(lines, parser, options.prefix, options.insert_only);
   std::optional<client::ProgressBar> progress;
   if (!options.quiet) progress.emplace("Importing", "bytes", lines.file_bytes());
 
@@ -110,11 +111,15 @@ Status ImportAndReport(const Options& options) {
     return fmt::format("{} {}{}", client::FormatCount(number), noun, number == 1 ? "" : "s");
   };
   std::string line = "Imported " + count(report.rows, "row");
-  if (report.keys < report.rows) {
+  if (options.insert_only) {
+    line =
+        fmt::format("Inserted {}, and skipped {} whose keys existed", count(report.inserted, "row"),
+                    client::FormatCount(report.rows - report.inserted));
+  } else if (report.keys < report.rows) {
     line += fmt::format(" into {}{} (the last row of each key wins)",
                         report.keys_exact ? "" : "at most ", count(report.keys, "key"));
   }
-  if (report.rows > 0) line += fmt::format(", readable from timestamp {}", report.ts);
+  if (report.ts != Timestamp{}) line += fmt::format(", readable from timestamp {}", report.ts);
   PrintLine(stdout, line + ".");
   return kOk;
 }
@@ -157,6 +162,7 @@ Action DefineImport(CLI::App& command) {
                                         "For a last row of CSV that is labelled Total")
       ->check(CLI::IsMember({"skip", "keep"}));
   command.add_option("--prefix", options->prefix, "Put this before every key")->type_name("TEXT");
+  command.add_flag("--insert-only", options->insert_only, "Skip each row whose key exists");
   command.add_flag("--partial", options->partial,
                    "Accept an export that lacks its last row, or empty input");
   command.add_flag("--quiet,-q", options->quiet, "Show no progress");

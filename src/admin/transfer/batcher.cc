@@ -41,12 +41,13 @@ void Add(FileRow row, Batch& batch, Places& places, Expiries& expiries) {
   if (batch.rows++ == 0) batch.first_line = row.line;
   batch.bytes += Size(row);
   if (const auto earlier = places.find(row.key); earlier != places.end()) {
+    if (batch.inserts) return;
     batch.ops[earlier->second] = std::move(row.value);
     expiries.erase(earlier->second);
     if (row.expires_ts != Timestamp{}) expiries[earlier->second] = row.expires_ts;
     return;
   }
-  batch.ops.emplace_back("PUT");
+  batch.ops.emplace_back(batch.inserts ? "INSERT" : "PUT");
   const std::string_view key = batch.ops.emplace_back(std::move(row.key));
   places.emplace(key, batch.ops.size());
   if (row.expires_ts != Timestamp{}) expiries[batch.ops.size()] = row.expires_ts;
@@ -69,7 +70,7 @@ client::Request WithExpiries(client::Request ops, const Expiries& expiries) {
 
 Batch Batcher::Next() {
   const uint64_t start = lines_.offset();
-  Batch batch;
+  Batch batch{.inserts = inserts_};
   batch.ops.reserve(3 * (kBatchRows + 1));  // The keys never move, and a token fits too.
   Places places;
   places.reserve(kBatchRows);

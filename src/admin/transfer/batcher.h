@@ -10,9 +10,11 @@
 
 namespace varve::transfer {
 
-// Consecutive rows that fit in one commit. Of those with one key, only the last is written.
+// Consecutive rows that fit in one commit. Of those with one key, only the last is put, or only the
+// first inserted.
 struct Batch {
   client::Request ops;
+  bool inserts = false;
   std::vector<size_t> key_hashes;
   uint64_t rows = 0;
   size_t bytes = 0;
@@ -26,9 +28,9 @@ struct Batch {
 // Cuts a file into batches. Its calls block.
 class Batcher {
  public:
-  // `prefix` goes before every key.
-  Batcher(LineReader& lines, RowParser& parser, std::string prefix)
-      : lines_(lines), parser_(parser), prefix_(std::move(prefix)) {}
+  // `prefix` goes before every key. Each row's op is INSERT if it `inserts`, or else PUT.
+  Batcher(LineReader& lines, RowParser& parser, std::string prefix, bool inserts = false)
+      : lines_(lines), parser_(parser), prefix_(std::move(prefix)), inserts_(inserts) {}
 
   Batch Next();
   // Makes a Next that waits for input fail. Any thread may call it.
@@ -41,6 +43,7 @@ class Batcher {
   LineReader& lines_;
   RowParser& parser_;
   const std::string prefix_;
+  const bool inserts_;
   FileRows held_;
   std::optional<Status> end_;  // What follows the rows that are held.
 };

@@ -4,6 +4,7 @@
 #include <climits>
 #include <optional>
 
+#include "admin/transfer/csv_table.h"
 #include "admin/transfer/json_lines.h"
 #include "admin/transfer/text.h"
 #include "base/async.h"
@@ -30,19 +31,26 @@ void AppendTextLine(std::string& out, const client::Row& row, bool keys_only) {
 class RowWriter {
  public:
   RowWriter(const ExportOptions& options, Output& output)
-      : json_(options.json),
+      : json_(options.format == Format::kJsonLines),
         keys_only_(options.scan.keys_only),
         held_bytes_(json_ && !output.terminal() ? kRowEnd.size() : 0),
         output_(output) {
     if (json_ && output.in_place() && output.regular_file()) file_end_ = output.offset();
   }
 
+  // From now on, rows are written as this table's.
+  void Begin(CsvTable table) { table_.emplace(std::move(table)).AppendHeader(text_); }
+
   // Gives whether anyone still reads the output.
   Task<Result<bool>> Write(client::Page page) {
     for (const client::Row& row : page.rows) {
       if (++rows_ == 2) Mark(kFirstRowMark);
       const size_t start = text_.size();
-      (json_ ? AppendJsonLine : AppendTextLine)(text_, row, keys_only_);
+      if (table_) {
+        table_->AppendRow(text_, row);
+      } else {
+        (json_ ? AppendJsonLine : AppendTextLine)(text_, row, keys_only_);
+      }
       if (file_end_) KeepEndOffBlock(start);
       if (text_.size() >= kWriteBytes) CO_RETURN_IF_ERROR(Flush());
     }
@@ -107,16 +115,29 @@ class RowWriter {
   const bool keys_only_;
   const size_t held_bytes_;
   Output& output_;
+  std::optional<CsvTable> table_;
   std::string text_;
   uint64_t rows_ = 0;
   // Where `text_` will end in a file that is written in place.
   std::optional<uint64_t> file_end_;
 };
 
+Task<Result<CsvTable>> Survey(client::Client& client, Timestamp ts, client::ScanOptions options) {
+  CsvTable table;
+  for (client::Scan scan(client, ts, std::move(options)); !scan.done();) {
+    CO_ASSIGN_OR_RETURN(const client::Page page, co_await scan.Next());
+    for (const client::Row& row : page.rows) CO_RETURN_IF_ERROR(table.Survey(row));
+  }
+  co_return table;
+}
+
 Task<Result<ExportReport>> ExportPinned(client::Client& client, Timestamp ts, ExportOptions options,
                                         RowWriter& rows, client::ProgressBar* progress) {
   options.scan.page_rows = std::min<uint64_t>(options.scan.page_rows, options.limit);
-  if (options.json) {
+  if (options.format == Format::kCsv) {
+    CO_ASSIGN_OR_RETURN(CsvTable table, co_await Survey(client, ts, options.scan));
+    rows.Begin(std::move(table));
+  } else if (options.format == Format::kJsonLines) {
     CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
     options.scan.with_expiries = HasExpiry(static_cast<FormatNumber>(info.Integer("varve_format")));
   }

@@ -10,13 +10,18 @@
 
 namespace varve::transfer {
 
+enum class Format : uint8_t {
+  kText,  // An escaped key and value, with a tab between them.
+  kJsonLines,
+  kCsv,
+};
+
 struct ExportOptions {
   // As PIN takes it.
   std::string when = "LATEST";
   client::ScanOptions scan;
   uint64_t limit = std::numeric_limits<uint64_t>::max();
-  // JSON Lines, or else an escaped key and value with a tab between them.
-  bool json = false;
+  Format format = Format::kText;
 };
 
 struct ExportReport {

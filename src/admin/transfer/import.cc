@@ -6,6 +6,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "admin/transfer/insert_absent.h"
 #include "base/async.h"
 #include "base/limits.h"
 #include "net/event_loop.h"
@@ -38,7 +39,7 @@ class Window {
     keys_.insert(batch.key_hashes.begin(), batch.key_hashes.end());
     bytes_ += batch.bytes;
     client::Client& client = clients_[sent_++ % clients_.size()];
-    auto verdict = Start(commits_, Commit(client, std::move(batch.ops)));
+    auto verdict = Start(commits_, Commit(client, std::move(batch.ops), batch.inserts));
     flights_.push_back({std::move(batch), std::move(verdict)});
     co_return kOk;
   }
@@ -68,9 +69,11 @@ class Window {
     Future<Result<Timestamp>> verdict;
   };
 
-  Task<Result<Timestamp>> Commit(client::Client& client, client::Request ops) {
+  Task<Result<Timestamp>> Commit(client::Client& client, client::Request ops, bool inserts) {
     const Instant sent = Now();
-    Result<Timestamp> ts = co_await client.Commit(std::move(ops));
+    Result<Timestamp> ts =
+        co_await (inserts ? InsertAbsent(client, std::move(ops), report_.inserted)
+                          : client.Commit(std::move(ops)));
     // One that takes longer than a node holds it has waited on the way, where more would wait too.
     const bool prompt = Now() - sent < kRequestTimeout;
     width_ = prompt ? std::min(width_ + 1, kCommitsInFlight) : (width_ + 1) / 2;

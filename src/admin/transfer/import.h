@@ -16,6 +16,7 @@ struct ImportReport {
   // How many keys the rows have, or at most this many unless `keys_exact`.
   uint64_t keys = 0;
   bool keys_exact = true;
+  uint64_t inserted = 0;  // Of rows that were only to be inserted.
 };
 
 // Commits the batches side by side, through every node of the cluster that `nodes` belong to. Rows
