@@ -52,7 +52,10 @@ class Feed(NamedTuple):
         return ChangePage(self.session.seen.reach(until), [KeyChange(*item) for item in changes])
 
     def follow(self, since: When | None, cursor: Data | None) -> Iterator[ChangePage]:
-        """Its place is fixed by this call, and not by the first page."""
+        return (page for page in self.poll(since, cursor) if page.changes)
+
+    def poll(self, since: When | None, cursor: Data | None) -> Iterator[ChangePage]:
+        """Gives empty pages too. Its place is fixed by this call, and not by the first page."""
         place = None if cursor is None else get_cursor(self.session, cursor)
         if place is None:
             place = self._resolve("LATEST" if since is None else since)
@@ -65,8 +68,7 @@ class Feed(NamedTuple):
         block = _BLOCK_SECONDS
         while True:
             page = self.page(place, block)
-            if page.changes:
-                yield page
+            yield page
             place, block = page.until, _BLOCK_SECONDS
             if cursor is None:
                 continue
