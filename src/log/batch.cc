@@ -39,6 +39,15 @@ bool CanFollow(const Batch& batch, Timestamp closed_before) {
           (IsSound(*batch.state) && batch.state->timeline.dated_ts() <= batch.closed.ts));
 }
 
+AbridgedRecord Abridge(Record record) {
+  const Bytes encoded = PartsOf(record).back().bytes;
+  const Result<Batch> last = DecodeBatch(encoded, record.position);
+  INVARIANT(last.ok(), "only a record of whole batches is abridged");
+  record.body = BatchPart{Encode(Batch{.closed = last->closed, .checkpoint = last->checkpoint})};
+  record.piece_bytes.clear();
+  return {std::move(record), last->closed.ts};
+}
+
 std::vector<RowView> RowsOf(const Batch& batch, Space space) {
   std::vector<RowView> rows;
   for (const Verdict& verdict : batch.verdicts) {

@@ -75,6 +75,14 @@ bool CanFollow(const Batch& batch, Timestamp closed_before);
 // The batch that ends in the record at `position`. Fails with kCorrupt, or as CheckFormat does.
 Result<Batch> DecodeBatch(const Bytes& encoded, LogPosition position);
 
+// A record that only moves the slot on, for a node that has applied all its batches ahead of it.
+struct AbridgedRecord {
+  Record record;
+  Timestamp closed;  // Of its last batch.
+};
+// `record` must hold only whole batches. All that stays of them is what waits for a record (H3).
+AbridgedRecord Abridge(Record record);
+
 // The rows that the batch writes in one space, oldest first.
 std::vector<RowView> RowsOf(const Batch& batch, Space space);
 

@@ -56,6 +56,11 @@ void Feed::OnTaken() {
   handlers_.on_push();
 }
 
+bool Feed::LacksBatchesOf(const Push& push) const {
+  return node_.replica.view().applied_ts() < push.abridged_until &&
+         !PLANTED_BUG("abridged_record_always_taken");
+}
+
 Status Feed::Take(const Push& push) {
   const Slot slot = push.position.slot;
   if (node_.replica.full()) {
@@ -63,6 +68,11 @@ Status Feed::Take(const Push& push) {
     dropped_ = true;
   } else if (slot > node_.replica.applied_slot()) {
     if (std::exchange(dropped_, false)) AskAgain();
+    // The whole record then comes as one that was withheld does.
+    if (LacksBatchesOf(push)) {
+      REACHED("feed.abridged_record_of_no_use");
+      return kOk;
+    }
     ASSIGN_OR_RETURN(Record record, UnsealRecord(node_.shared.environment.storage.cluster,
                                                  push.position, push.object));
     node_.replica.tailer().Offer(std::move(record), node_.replica.spare_ingest());
@@ -93,8 +103,7 @@ void Feed::OnMove(const UseRelay& move) {
 void Feed::OnRelayMessage(const Bytes& message) {
   const Result<ToFollower> decoded = DecodeToFollower(message);
   if (const auto* held = decoded.ok() ? std::get_if<HeldBatch>(&*decoded) : nullptr) {
-    // Until the changeover the leader pushes them too.
-    if (relayed_ && !Take(*held).ok()) OnRelayDamage();
+    if (!Take(*held).ok()) OnRelayDamage();
     return;
   }
   const Push* const push = decoded.ok() ? std::get_if<Push>(&*decoded) : nullptr;
@@ -112,8 +121,9 @@ void Feed::OnRelayMessage(const Bytes& message) {
 void Feed::TakeFromRelay() {
   if (from_relay_.empty()) return;
   if (!relayed_) {
-    // The records before it are still on their way from the leader.
-    if (from_relay_.front().position.slot > needed()) return;
+    // The records or batches before it are still on their way from the leader.
+    const Push& first = from_relay_.front();
+    if (first.position.slot > needed() || LacksBatchesOf(first)) return;
     REACHED("feed.relayed");
     relayed_ = true;
     handlers_.send(Unsubscribe{});

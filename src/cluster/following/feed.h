@@ -51,6 +51,8 @@ class Feed {
   // The first record that has neither been pushed nor read from the store.
   Slot needed() const { return std::max(newest_, node_.replica.applied_slot()) + 1; }
   bool HasGot(Slot slot, Timestamp held_ts) const;
+  // Whether the record is abridged, and this node has not applied what was left out.
+  bool LacksBatchesOf(const Push& push) const;
   Status Take(const Push& push);
   Status Take(const HeldBatch& batch);
   void OnTaken();

@@ -56,8 +56,11 @@ void Downstream::Push(const Confirmation& confirmation) {
   has_pushed_ = true;
   const LogPosition position = confirmation.record.position;
   const Bytes message = Encode(ToFollower(varve::Push{position, confirmation.object}));
-  while (!held_.empty() && held_.front().slot <= position.slot) held_.pop_front();
-  Broadcast({position.slot, message});
+  const Bytes pushed = AbridgedPush(confirmation.record).value_or(message);
+  for (; !held_.empty() && held_.front().slot <= position.slot; held_.pop_front()) {
+    held_bytes_ -= held_.front().message.size();
+  }
+  Broadcast({position.slot, pushed});
   for (Peer& peer : peers_) {
     if (peer.wants_record && *peer.wants_record <= position.slot) {
       peer.wants_record.reset();
@@ -71,11 +74,23 @@ void Downstream::Push(const Confirmation& confirmation) {
     backlog_bytes_ -= backlog_.front().message.size() + sizeof(Pushed);
     backlog_.pop_front();
   }
-  Pace(message.size());
+  Pace(pushed.size());
+}
+
+std::optional<Bytes> Downstream::AbridgedPush(const Record& record) {
+  const bool ends_batch = std::get<BatchPart>(record.body).last;
+  const bool begins_batch = std::exchange(ended_batch_, ends_batch);
+  if (!begins_batch || !ends_batch || held_.empty()) return std::nullopt;
+  const auto [abridged, closed] = Abridge(record);
+  if (closed > held_.back().held_ts) return std::nullopt;
+  REACHED("downstream.record_abridged");
+  const Bytes object = SealRecord(node_.shared.environment.storage.cluster, abridged);
+  return Encode(ToFollower(varve::Push{record.position, object, {}, closed}));
 }
 
 void Downstream::Push(const HeldBatch& batch) {
   held_.push_back({batch.end.slot, Encode(ToFollower(batch)), batch.closed});
+  held_bytes_ += held_.back().message.size();
   Broadcast(held_.back());
   Pace(held_.back().message.size());
 }
@@ -269,7 +284,9 @@ bool Downstream::BackedUp() {
 
 void Downstream::Send(Peer& peer, const Bytes& message) {
   if (!peer.link) return;
-  const size_t limit = std::max(tuning_.backlog_bytes + tuning_.queue_bytes, kLeastQueueBytes);
+  // A new link is sent the backlog and the held batches, which is no sign of a slow follower.
+  const size_t limit =
+      std::max(tuning_.backlog_bytes + tuning_.queue_bytes, kLeastQueueBytes) + held_bytes_;
   if (peer.link->queued_bytes() > limit) {
     REACHED("downstream.slow_follower_dropped");
     peer.dropped_as_slow = true;

@@ -79,6 +79,8 @@ class Downstream : public Census {
     Timestamp held_ts;  // Set if it is a held batch, which ends in that slot.
   };
 
+  // Call for each record. Unset unless all its batches have been pushed ahead of it.
+  std::optional<Bytes> AbridgedPush(const Record& record);
   // Sends it to each follower that is pushed the log, and then the replies that waited for that.
   void Broadcast(const Pushed& pushed);
   // Sees how the links have taken a push of this size.
@@ -123,6 +125,8 @@ class Downstream : public Census {
   std::deque<Pushed> backlog_;
   size_t backlog_bytes_ = 0;
   std::deque<Pushed> held_;  // The batches that have been pushed, while their records have not.
+  size_t held_bytes_ = 0;
+  bool ended_batch_ = true;  // The last record did.
   // What LookAtLinks has seen of the links that carry pushes.
   Instant looked_at_ = kLongAgo;
   Instant full_at_ = kLongAgo;         // When most of them were last full.

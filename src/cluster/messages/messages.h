@@ -84,6 +84,8 @@ struct Push {
   LogPosition position;
   Bytes object;
   OptionalFields optional_fields;
+  // If set, the record is abridged, and only for a node that has applied the batches up to this.
+  Timestamp abridged_until;
 };
 
 // A reading of one leader's monotonic clock, rounded down.
