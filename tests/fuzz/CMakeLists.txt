@@ -1,5 +1,5 @@
 add_library(varve_fuzz STATIC cache_targets.cc filter_targets.cc import_targets.cc node_targets.cc
-                              storage_targets.cc
+                              part_targets.cc storage_targets.cc
                               wire_targets.cc migration_targets.cc ../migration/old_cluster.cc
                               ../scenarios/test_cluster.cc)
 target_link_libraries(varve_fuzz PUBLIC varve_admin varve_sim varve_server GTest::gmock)

@@ -28,11 +28,12 @@ struct Target {
 
 extern const Target kResp, kHandshake, kToLeader, kToFollower, kQuestions, kAnswers, kLog,
     kManifest, kDelta, kTable, kBlob, kCacheRequests, kCacheReplies, kCsv, kJsonLines, kGreetings,
-    kToDeputy, kOldLog, kFilter;
+    kToDeputy, kOldLog, kFilter, kPartOrder, kWrittenPart;
 inline constexpr std::array kTargets = {
-    &kResp,      &kHandshake, &kToLeader, &kToFollower, &kQuestions,     &kAnswers,      &kLog,
-    &kManifest,  &kDelta,     &kTable,    &kBlob,       &kCacheRequests, &kCacheReplies, &kCsv,
-    &kJsonLines, &kGreetings, &kToDeputy, &kOldLog,     &kFilter};
+    &kResp,         &kHandshake, &kToLeader,   &kToFollower, &kQuestions, &kAnswers,
+    &kLog,          &kManifest,  &kDelta,      &kTable,      &kBlob,      &kCacheRequests,
+    &kCacheReplies, &kCsv,       &kJsonLines,  &kGreetings,  &kToDeputy,  &kOldLog,
+    &kFilter,       &kPartOrder, &kWrittenPart};
 
 // An input may hold several messages, records or blocks. A separator survives mutation better than
 // lengths would.
