@@ -15,6 +15,9 @@ from audit.recorder.processes import launch, paused
 
 _NUMBER = "[0-9a-f]" * 16
 
+# Backups go to a directory with either store.
+ON_ANY_DISK = {"VARVE_ACCEPT_NO_JOURNAL": "yes"}
+
 
 def _numbers(paths: Iterable[Path]) -> list[int]:
     return sorted(int(path.name[:16], 16) for path in paths)
@@ -38,7 +41,7 @@ class Directory:
     losses = ("read-only",)
 
     def __init__(self, data: Path, in_memory: bool) -> None:
-        self.environment = {"VARVE_ACCEPT_NO_JOURNAL": "yes"}
+        self.environment = ON_ANY_DISK
         self._root = data / "store"
         self._root.mkdir()
         self.url = str(self._root)
@@ -106,7 +109,7 @@ class Minio:
         self._data = data
         self._network = network
         self._server = MinioServer(network.addresses[STORE], program=binary)
-        self.environment = self._server.client_environment()
+        self.environment = self._server.client_environment() | ON_ANY_DISK
         (data / "minio/audit").mkdir(parents=True)
         self._start()
 

@@ -40,6 +40,8 @@ class ToolUser(Client):
             digest = self.insist("DIGEST", ts, "BEFORE", keys.LEASE)[1:]
             self.world.journal.event("backup", ts=ts, digest=digest)
             self.backed_up = ts
+        else:
+            self.world.journal.event("no-backup", ts=ts, why=run.stderr[-500:])
         self.insist("UNPIN", pin)
 
     def load(self) -> None:

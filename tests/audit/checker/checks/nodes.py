@@ -9,6 +9,7 @@ from audit.checker.dates import SETTLING
 from audit.checker.evidence import Evidence
 from audit.checker.order import HighWater
 from audit.checker.promise import Verdict, promise
+from audit.checker.reads import Read
 from audit.record import CLOSED, SILENCE, Event, Request, full_size
 
 ANSWER_SECONDS = 4
@@ -152,6 +153,14 @@ def errors_have_causes(e: Evidence, v: Verdict) -> None:
             v.expect(needs_it and causes.without_store(e.timeline, request, writing), request)
 
 
+def _awaits_the_stores_clock(e: Evidence, read: Read) -> bool:
+    """A durable panel's log goes on while the store is stopped, but is dated no further."""
+    if e.settings.durability != "deputies" or not (read.dated and read.asked):
+        return False
+    stops = e.timeline.in_force(["outage"], read.request.sent, read.request.received)
+    return any(stop.began < e.dates.time(read.asked) + SETTLING for stop in stops)
+
+
 @promise(nodes=3)
 def past_reads_go_on(e: Evidence, v: Verdict) -> None:
     """A timestamp that a node has applied needs no leader. Tested while the node had none."""
@@ -170,6 +179,7 @@ def past_reads_go_on(e: Evidence, v: Verdict) -> None:
                 c.node == request.node and c.start < request.sent < c.end for c in cuts
             ) or any(0 < request.sent - death.start < e.settings.lease / 2 for death in deaths)
             refused = request.error in ("LAGGING", "NOLEADER", "FUTURE")
+            refused &= not (request.error == "LAGGING" and _awaits_the_stores_clock(e, read))
             v.expect(not refused, read, tested=leaderless and not request.error)
 
 
