@@ -49,6 +49,9 @@ Its price is that a crash of all three with one disk lost needs an operator. At 
 | `takeover --log-dir`, once for each directory | The operator must copy directories between machines during an outage, and loses writes by forgetting to. |
 | **A node that is stuck for 2 s leaves its disk's tail in the store** | Nothing to remember. It also serves disks that came back at new addresses: with all three deposits, a plain `takeover` loses nothing. |
 
+Now that [records expose old disks](#old-disks), an empty disk could count as an answer while most are there. That was weighed again, and not built.
+In a stall, or after disks have lied about their last syncs, the two that are left can lack writes and show no sign of it. The empty one is then the only warning, and the price of heeding it is one command.
+
 After a reboot of all three, a candidate still waits 32 s (D4). The model shows no need for that while one disk is current, but the wait is all that protects reads if all three are images.
 
 ## Old disks

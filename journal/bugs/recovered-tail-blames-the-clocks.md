@@ -20,4 +20,6 @@ An age can neither show such a batch, which may be too young, nor leave it out f
 **Fix.** A successor marks each batch that a panel may have confirmed, unless the store or the successor saw it within 1 s of its close. An age that the timeline refuses inside such a doubt gets the failover's error.
 The simulator's rule for that error is unchanged. It reads the doubts from the calendar, so it now covers these refusals.
 
-**Test.** `Recovering.AnAgeThatEndsInTheOutageIsInDoubtAndNoClockIsBlamed`.
+A tail of refusals alone did the same, in seed 5101822 at b57c35ba, since any verdict counted as a commit. Such a batch now needs no date, and those ages are answered.
+
+**Tests.** `Recovering.AnAgeThatEndsInTheOutageIsInDoubtAndNoClockIsBlamed` and `ATailOfRefusalsLeavesNoAgeInDoubt`.

@@ -87,7 +87,8 @@ ClusterClock::ClusterClock(Store& store, const View& view)
   UndatedBatches batches = *view.undated;
   std::optional<Epoch> doubted;
   for (UndatedBatch& batch : batches) {
-    batch.has_commits &= batch.closed.ts > view.dated_ts;
+    const bool only_refusals = batch.stamping && batch.stamping->first == batch.stamping->last;
+    batch.has_commits &= batch.closed.ts > view.dated_ts && !only_refusals;
     // A date that shows a batch shows all earlier ones too.
     const bool shows_rows = batch.changes_rows || doubted == batch.epoch;
     if (batch.has_commits && shows_rows && !TellsOfConfirmation(batches, batch)) {

@@ -255,6 +255,19 @@ TEST_F(Recovering, AnAgeThatEndsInTheOutageIsInDoubtAndNoClockIsBlamed) {
   EXPECT_EQ(other().Get(Shipment(0), When::Ago(27s)), kAbsent);
 }
 
+TEST_F(Recovering, ATailOfRefusalsLeavesNoAgeInDoubt) {
+  cluster_.RunFor(5s);
+  HoldRecords();
+  ASSERT_EQ(Outcome(leader().Submit(Write(OpKind::kInsert, "k", "again"))), "CONFLICT");
+  CutPanelsPower();
+  KillOthers();
+  cluster_.RunFor(20s);
+  StartAll();
+  cluster_.Put("k", "new");
+  cluster_.RunFor(3s);
+  EXPECT_EQ(other().Get("k", When::Ago(10s)), "old");
+}
+
 TEST_F(Recovering, CopiesOfAllTheDirectoriesDoAfterTheWait) {
   WriteATail();
   CutPanelsPower();
