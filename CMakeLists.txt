@@ -65,7 +65,7 @@ varve_library(session varve_cluster)
 varve_library(server varve_session varve_net nlohmann_json::nlohmann_json)
 varve_library(client varve_net)
 varve_library(bench varve_client nlohmann_json::nlohmann_json PkgConfig::zstd)
-varve_library(admin varve_compaction varve_client csv)
+varve_library(admin varve_time varve_compaction varve_client csv)
 varve_library(cli varve_heap varve_admin varve_server varve_bench CLI11::CLI11)
 
 # ccache does not see what #embed reads, and would keep giving the old page.

@@ -22,9 +22,22 @@ bool Bucket::Put(const std::string& key, Body body, bool only_if_absent) {
   body.Shrink();
   auto object = std::make_shared<const Object>(std::move(body), std::time(nullptr));
   const std::scoped_lock lock(mutex_);
+  CountsOf(key).put_bytes += object->body.size();
+  return Place(key, std::move(object), only_if_absent);
+}
+
+std::shared_ptr<const Object> Bucket::Copy(const std::string& from, const std::string& to) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = objects_.find(from);
+  if (found == objects_.end()) return nullptr;
+  Place(to, found->second, /*only_if_absent=*/false);
+  return found->second;
+}
+
+bool Bucket::Place(const std::string& key, std::shared_ptr<const Object> object,
+                   bool only_if_absent) {
   Counts& counts = CountsOf(key);
   ++counts.puts;
-  counts.put_bytes += object->body.size();
   std::shared_ptr<const Object>& place = objects_[key];
   if (place && only_if_absent) return false;
   if (place) counts.Hold(place->body, -1);

@@ -25,6 +25,8 @@ class Bucket {
 
   // False if the key is taken, and `only_if_absent`.
   bool Put(const std::string& key, Body body, bool only_if_absent);
+  // Null if `from` is missing. The copy shares its memory, and its date.
+  std::shared_ptr<const Object> Copy(const std::string& from, const std::string& to);
   // Null if it is missing. Counts a get of the bytes from `from` up to `to`, or else a look.
   std::shared_ptr<const Object> Get(const std::string& key, uint64_t from, uint64_t to);
   void Delete(const std::string& key);
@@ -54,6 +56,8 @@ class Bucket {
   };
 
   Counts& CountsOf(const std::string& key);
+  // Needs the lock.
+  bool Place(const std::string& key, std::shared_ptr<const Object> object, bool only_if_absent);
 
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<const Object>> objects_;

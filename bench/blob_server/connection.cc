@@ -51,6 +51,10 @@ struct Request {
     auto [path, rest] = split(split(header.target(), '/').second, '?');
     bucket = split(path, '/').first;
     key = Unescape(split(path, '/').second);
+    if (std::string_view source = header["x-amz-copy-source"]; !source.empty()) {
+      if (source.starts_with('/')) source.remove_prefix(1);
+      copy_of = Unescape(split(source, '/').second);
+    }
     while (!rest.empty()) {
       const auto [pair, more] = split(rest, '&');
       query[Unescape(split(pair, '=').first)] = Unescape(split(pair, '=').second);
@@ -63,6 +67,7 @@ struct Request {
   std::string range;
   std::string bucket;
   std::string key;
+  std::string copy_of;  // A key, if this is a CopyObject.
   std::map<std::string, std::string> query;
 };
 
@@ -130,12 +135,21 @@ Answer DeleteMany(Bucket& bucket, const Body& body) {
   return {.text = "<DeleteResult/>"};
 }
 
-Answer Perform(Bucket& bucket, Request& request, Body body) {
+// It takes as long as sending the object would.
+Answer Copy(Bucket& bucket, Conditions& conditions, const Request& request) {
+  const std::shared_ptr<const Object> copy = bucket.Copy(request.copy_of, request.key);
+  if (!copy) return Failure(404, "NoSuchKey");
+  conditions.Carry(copy->body.size());
+  return {.text = "<CopyObjectResult/>"};
+}
+
+Answer Perform(Bucket& bucket, Conditions& conditions, Request& request, Body body) {
   switch (request.method) {
     case http::verb::get:
     case http::verb::head:
       return request.key.empty() ? List(bucket, request) : Get(bucket, request);
     case http::verb::put:
+      if (!request.copy_of.empty()) return Copy(bucket, conditions, request);
       if (bucket.Put(request.key, std::move(body), request.only_if_absent)) return {};
       return Failure(412, "PreconditionFailed");
     case http::verb::post:
@@ -195,7 +209,7 @@ class Connection {
     const Conditions::Fate fate = conditions_.Undergo(is_get);
     if (fate == kThrottled) return Failure(503, "SlowDown");
     if (fate == kFailed) return Failure(500, "InternalError");
-    Answer answer = Perform(bucket_, request, std::move(body));
+    Answer answer = Perform(bucket_, conditions_, request, std::move(body));
     return fate == kFailedLate ? Failure(500, "InternalError") : std::move(answer);
   }
 

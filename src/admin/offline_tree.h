@@ -19,9 +19,9 @@ inline constexpr size_t kToolGetsAtOnce = 64;
 // A store, with the small cache that reading its tables needs.
 class OfflineStorage {
  public:
-  OfflineStorage(Store& store, ClusterId cluster)
-      : cache_(*Cache::Open(store, cluster, {.memory_bytes = 64 * kMiB})),
-        storage_{&store, cache_.get(), cluster} {
+  OfflineStorage(Store& store, ClusterId cluster, std::optional<ClusterId> family = {})
+      : cache_(*Cache::Open(store, cluster, {.memory_bytes = 64 * kMiB, .family = family})),
+        storage_{.store = &store, .cache = cache_.get(), .cluster = cluster, .family = family} {
     // A leader's sweeps list the store by turns. A backup's are too few for that.
     storage_.tuning.listed_objects = INT64_MAX;
   }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <utility>
+#include <vector>
 
 #include "base/async.h"
 
@@ -49,5 +50,15 @@ class Overlap {
   std::deque<std::pair<Future<T>, uint64_t>> results_;
   TaskScope scope_;
 };
+
+// The first failure, once all have ended.
+inline Task<Status> AwaitAll(std::vector<Future<Status>> tasks) {
+  Status all = kOk;
+  for (const Future<Status>& task : tasks) {
+    const Status done = co_await task;
+    if (all.ok()) all = done;
+  }
+  co_return all;
+}
 
 }  // namespace varve

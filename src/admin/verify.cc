@@ -45,8 +45,8 @@ int64_t LastPlausible(const std::vector<int64_t>& listed, int64_t expected) {
 
 class Verifier {
  public:
-  Verifier(Store& store, ClusterId cluster)
-      : store_(store), cluster_(cluster), storage_(store, cluster) {}
+  Verifier(Store& store, ClusterId cluster, std::optional<ClusterId> family)
+      : store_(store), cluster_(cluster), storage_(store, cluster, family) {}
 
   Task<Result<VerifyReport>> Run(bool has_log) {
     const Status checked = co_await CheckAll(has_log);
@@ -403,12 +403,14 @@ Status VerifyReport::Note(const std::string& name, const Status& status) {
 Task<Result<VerifyReport>> Verify(Store& store) {
   Result<ClusterId> id = co_await LoadBackupId(store);
   const bool is_cluster = id.Is(ErrorCode::kNotFound);
+  std::optional<ClusterId> family;
   if (is_cluster) {
     const Result<Identity> identity = co_await LoadIdentity(store);
     if (identity.Is(ErrorCode::kNotFound)) {
       co_return Error{ErrorCode::kInvalid, identity.error().message};
     }
     id = identity.ok() ? Result<ClusterId>(identity->id) : identity.error();
+    if (identity.ok()) family = identity->family;
   }
   // Every other checksum covers the id. The message names its object.
   if (id.Is(ErrorCode::kCorrupt)) co_return VerifyReport{.damaged = {{"", id.error().message}}};
@@ -416,7 +418,7 @@ Task<Result<VerifyReport>> Verify(Store& store) {
   if (const Status whole = co_await store.CheckWhole(); !whole.ok()) {
     spdlog::warn("{}", whole.error().message);
   }
-  Verifier verifier(store, *id);
+  Verifier verifier(store, *id, family);
   co_return co_await verifier.Run(is_cluster);
 }
 

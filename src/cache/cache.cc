@@ -25,7 +25,7 @@ class TieredCache : public Cache {
   TieredCache(Store& store, ClusterId cluster, const CacheOptions& options,
               std::unique_ptr<UnitStore> units)
       : store_(store),
-        cluster_(cluster),
+        sealer_(options.family.value_or(cluster)),
         tuning_(options.tuning),
         memory_(options.memory_bytes),
         peers_(units ? options.peers : PeerAccess(), tuning_) {
@@ -149,7 +149,7 @@ class TieredCache : public Cache {
   }
 
   Result<Bytes> DecodeAndKeep(const Piece& piece, PieceDecoder decoder, const Bytes& stored) {
-    Result<Bytes> decoded = decoder(cluster_, piece, stored);
+    Result<Bytes> decoded = decoder(sealer_, piece, stored);
     // If the decoded piece is the smaller, it is a slice of the stored one and keeps all of it
     // alive.
     if (decoded.ok()) {
@@ -159,7 +159,7 @@ class TieredCache : public Cache {
   }
 
   Store& store_;
-  const ClusterId cluster_;
+  const ClusterId sealer_;
   const CopyTuning tuning_;
   MemoryCache memory_;
   Flights flights_;

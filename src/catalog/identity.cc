@@ -50,9 +50,10 @@ Task<Status> CheckUnclaimed(Store& store) {
   if (found.Is(ErrorCode::kNotFound)) co_return kOk;
   CO_RETURN_IF_ERROR(found);
   if (const auto roots = co_await ListRoots(store); roots.ok() && roots->empty()) {
-    co_return MakeError(ErrorCode::kInvalid,
-                        "the store already holds a cluster, but no root of it. If an `init` or a "
-                        "`restore` was interrupted here, empty the store and run it again");
+    co_return MakeError(
+        ErrorCode::kInvalid,
+        "the store already holds a cluster, but no root of it. If an `init`, a "
+        "`restore` or a `clone` was interrupted here, empty the store and run it again");
   }
   co_return Taken();
 }

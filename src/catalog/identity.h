@@ -13,11 +13,12 @@
 
 namespace varve {
 
-// The backup that a cluster was restored from.
+// The backup that a cluster was restored from, or the cluster that it is a clone of.
 struct Origin {
-  ClusterId backup_store;
+  ClusterId backup_store;  // Or that cluster.
   Timestamp ts;
-  // The cluster that was backed up. Zero if an old release made the backup or the restore.
+  // The cluster that was backed up. Zero if an old release made the backup or the restore, and
+  // for a clone, which no node of its source may take for that one's heir.
   ClusterId source;
   OptionalFields optional_fields;
 
@@ -33,6 +34,9 @@ struct Identity {
   std::optional<Origin> origin;
   // Without this, a node of 0.4.0 takes peers that do not prove the password.
   std::optional<Done> no_old_peers;
+  // In a clone, the first cluster of its line. The checksums of its tables and blobs cover that id
+  // and not its own, so that it can take them over unread.
+  std::optional<ClusterId> family;
 };
 
 // The names of a cluster's Identity and Origin, and of a backup store's id.

@@ -37,6 +37,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"import", DefineImport, "Load rows from JSON Lines or CSV"},
     {"backup", DefineBackup, "Copy the state at one timestamp to another store"},
     {"restore", DefineRestore, "Make a new cluster in an empty store, from a backup"},
+    {"clone", DefineClone, "Make a new cluster in an empty store, from another at any instant"},
     {"verify", DefineVerify, "Check a store offline, and name what is damaged"},
     {"takeover", DefineTakeover, "Declare that the leader and all its deputies are gone for good"},
     {"upgrade", DefineUpgrade, "Take over the store of a stopped cluster of 0.3.0 or earlier"},

@@ -235,6 +235,7 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
   OpenTransport(identity, std::move(ports.peer));
   CacheOptions cache = options_.cache;
   cache.peers = {transport_.get(), &sharing_, ports.self.peer_address};
+  cache.family = identity.family;
   CO_ASSIGN_OR_RETURN(cache_, Cache::Open(*store_, identity.id, cache));
   CO_RETURN_IF_ERROR(co_await OpenSeat(identity.id));
   read_ahead_ = std::make_unique<ReadAheadPool>(cache.memory_bytes);
@@ -246,7 +247,8 @@ Task<Status> NodeProcess::Start(NodePorts ports) {
                         .cache = cache_.get(),
                         .cluster = identity.id,
                         .read_ahead = read_ahead_.get(),
-                        .site = site};
+                        .site = site,
+                        .family = identity.family};
   protocol_.Call([&] {
     node_ = std::make_unique<Node>(
         NodeEnvironment{.storage = storage,

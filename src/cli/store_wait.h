@@ -23,9 +23,10 @@ inline Task<Status> AwaitFirstRoot(Store& store) {
     CO_ASSIGN_OR_RETURN(const auto roots, co_await store.List(std::string(kRootPrefix), "", {}));
     if (!roots.empty()) co_return kOk;
     if (Now() < deadline) continue;
-    co_return MakeError(ErrorCode::kNotFound,
-                        "the store has no root: `varve restore` or `varve init` is still running "
-                        "or did not finish, or the store has lost its roots");
+    co_return MakeError(
+        ErrorCode::kNotFound,
+        "the store has no root: `varve restore`, `clone` or `init` is still running "
+        "or did not finish, or the store has lost its roots");
   }
 }
 

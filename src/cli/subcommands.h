@@ -25,6 +25,7 @@ Action DefineChanges(CLI::App& command);
 Action DefineImport(CLI::App& command);
 Action DefineBackup(CLI::App& command);
 Action DefineRestore(CLI::App& command);
+Action DefineClone(CLI::App& command);
 Action DefineVerify(CLI::App& command);
 Action DefineTakeover(CLI::App& command);
 Action DefineUpgrade(CLI::App& command);

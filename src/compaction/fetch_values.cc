@@ -49,7 +49,7 @@ Task<Done> FetchRanges(const Storage& storage, std::span<const BlobPointer> poin
     const BlobRange& range = std::exchange(left, left.subspan(1)).front();
     const Result<Bytes> stored = co_await Send(*storage.store, range.piece, deadline);
     for (const size_t i : range.values) {
-      values[i] = Open(storage.cluster, pointers[i], range.piece, stored);
+      values[i] = Open(storage.sealer(), pointers[i], range.piece, stored);
     }
   }
   co_return Done{};

@@ -105,6 +105,7 @@ void RunWriter::Note(const RowView& row, Timestamp shadowed_ts) {
   Table& table = building_.back();
   uint64_t weight = row.key.size() + sizeof(row.ts) + row.payload.size();
   table.plain_bytes += weight;
+  table.notes.latest_deadline = std::max(table.notes.latest_deadline, row.expires_ts());
   if (IsPointer(row.kind)) {
     table.plain_bytes = 0;
     const BlobPointer pointer = *DecodeBlobPointer(row.body());

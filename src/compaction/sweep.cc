@@ -3,7 +3,9 @@
 #include "base/counter.h"
 #include "base/hooks.h"
 #include "catalog/anchors.h"
+#include "catalog/clone_hold.h"
 #include "compaction/jobs.h"
+#include "layers/manifest_names.h"
 #include "migration/collect.h"
 
 namespace varve {
@@ -139,7 +141,10 @@ CheckpointRef VoucherOf(CheckpointRef manifest) {
 Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept, Manifest* last_swept) {
   const Manifest& kept = oldest_kept->manifest();
   Store& store = *oldest_kept->storage().store;
-  CO_ASSIGN_OR_RETURN(std::vector<CheckpointRef> older, co_await ListManifests(store, Lane::kBulk));
+  CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> listed,
+                      co_await store.List(std::string(kManifestPrefix), "", Lane::kBulk));
+  CO_RETURN_IF_ERROR(co_await CheckNoCloneHolds(store, listed));
+  std::vector<CheckpointRef> older = RefsAmong(listed, kManifestPrefix);
   std::erase_if(older, [&](CheckpointRef ref) { return ref.id >= kept.ref.id; });
   CO_ASSIGN_OR_RETURN(const std::vector<CheckpointRef> deltas,
                       co_await ListManifests(store, Lane::kBulk, kDeltaPrefix));
@@ -183,6 +188,7 @@ Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, S
   const Storage& storage = oldest_kept->storage();
   PAUSE_POINT("collect.before_sweep");
   const Status swept = co_await Sweep(oldest_kept, &mark->swept);
+  if (swept.Is(ErrorCode::kNotYet)) co_return swept;
   CO_RETURN_IF_ERROR(
       co_await format2::CollectLogs(*storage.store, storage.cluster, own, last, mark->log));
   CO_RETURN_IF_ERROR(co_await CollectAnchors(*storage.store, oldest_kept->id()));

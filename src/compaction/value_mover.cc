@@ -127,7 +127,7 @@ Task<Status> ValueMover::Repack() {
 
   REACHED("blob.repacked");
   const ObjectId id = uploader_.NewId();
-  BlobBuilder builder(uploader_.storage().cluster, id, size);
+  BlobBuilder builder(uploader_.storage().sealer(), id, size);
   for (HeldRow& row : held_) {
     if (row.move != Move::kToNewBlob) continue;
     const BlobPointer pointer = builder.Add(std::exchange(row.body, {}));

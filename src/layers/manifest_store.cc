@@ -12,6 +12,7 @@
 #include "base/hooks.h"
 #include "layers/check_format.h"
 #include "layers/format2.h"
+#include "layers/manifest_names.h"
 #include "layers/tree_delta.h"
 #include "store/create.h"
 #include "store/object_id.h"
@@ -216,14 +217,7 @@ Task<Result<std::vector<CheckpointRef>>> ListManifests(Store& store, Lane lane,
                                                        std::string_view prefix) {
   CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
                       co_await store.List(std::string(prefix), "", lane));
-  std::vector<CheckpointRef> refs;
-  for (const ObjectInfo& object : objects) {
-    const CheckpointRef ref{
-        {static_cast<int64_t>(HexField(object.name, prefix.size()).value_or(0))},
-        HexField(object.name, prefix.size() + 17).value_or(0)};
-    if (NameUnder(prefix, ref) == object.name) refs.push_back(ref);
-  }
-  co_return refs;
+  co_return RefsAmong(objects, prefix);
 }
 
 }  // namespace varve

@@ -139,7 +139,7 @@ void Search::ReadResident() {
   if (piece.size > buffer.size() || !cache.ReadResident(piece, buffer.data())) return;
   const std::string_view stored(buffer.data(), piece.size);
   const std::span<char> scratch = std::span(buffer).subspan(piece.size);
-  const Result<Block> block = Block::Check(storage().cluster, piece, stored);
+  const Result<Block> block = Block::Check(storage().sealer(), piece, stored);
   if (!block.ok()) {
     REACHED("search.resident_block_damaged");
     return;

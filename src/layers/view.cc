@@ -53,10 +53,11 @@ Status CheckRetained(Timestamp asked, const ClusterState& state) {
   }
   const TimeSpan& lost = state.lost_history;
   if (!lost.Contains(asked)) return kOk;
-  return MakeError(ErrorCode::kTooOld,
-                   "timestamp {} lies between the backup that this cluster was or may have been "
-                   "restored from, and its own start. Use {}, or a later one",
-                   asked, lost.until == Timestamp::Max() ? lost.from - 1us : lost.until);
+  return MakeError(
+      ErrorCode::kTooOld,
+      "timestamp {} lies between the backup or the instant that this cluster was or "
+      "may have been cloned or restored from, and its own start. Use {}, or a later one",
+      asked, lost.until == Timestamp::Max() ? lost.from - 1us : lost.until);
 }
 
 Error TooNew(Timestamp asked, Timestamp now) {

@@ -72,6 +72,7 @@ Task<> Collector::SweepLoop() {
   for (Retire(); !inherited_retired_; Retire()) co_await Sleep(kRetireCheckInterval);
   Instant retry_at = Instant::max();
   Duration pause = kRetryPause;
+  bool held = false;
   const auto mark = std::make_shared<CollectionMark>();
   for (std::optional<std::pair<CheckpointId, Slot>> swept;;) {
     Retire();
@@ -91,6 +92,12 @@ Task<> Collector::SweepLoop() {
         executor_, [oldest = kept_.front().checkpoint, epoch = epoch_, last = goal.second, mark] {
           return Collect(oldest, epoch, last, mark);
         });
+    if (done.Is(ErrorCode::kNotYet)) {
+      if (!std::exchange(held, true)) spdlog::info("collection waits: {}", done.error().message);
+      co_await Sleep(kRetryPause);
+      continue;
+    }
+    held = false;
     // What is left must not hold up the rest, since it may never go.
     swept = goal;
     reserve_.OnSwept(goal.first);

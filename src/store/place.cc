@@ -17,11 +17,6 @@
 namespace varve {
 namespace {
 
-std::string Variable(const char* name) {
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing sets any.
-  return std::string(absl::NullSafeStringView(std::getenv(name)));
-}
-
 // Unset for a bucket.
 std::optional<std::filesystem::path> DirectoryOf(const std::string& url) {
   if (url.starts_with("s3://")) return std::nullopt;
@@ -73,7 +68,7 @@ Result<std::string> ReadBootId() {
 
 Task<Result<Site>> Locate(Store& store, std::string url, std::string object) {
   if (const auto directory = DirectoryOf(url)) co_return SiteOfFile(*directory, object);
-  CO_ASSIGN_OR_RETURN(const S3Settings settings, S3Settings::Parse(url, Variable));
+  CO_ASSIGN_OR_RETURN(const S3Settings settings, S3Settings::Parse(url));
   const NameRange range(object.substr(0, object.size() - 1), object);
   CO_ASSIGN_OR_RETURN(const auto listed, co_await store.List("", range, Lane::kClient));
   if (listed.empty() || listed.back().name != object) {

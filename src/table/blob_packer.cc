@@ -152,7 +152,7 @@ class Packer final : public BlobPacker {
     if (batch.size() > 1) REACHED("blob.values_shared_an_upload");
 
     const ObjectId id{ticket_(), executor_.Random()};
-    BlobBuilder builder(storage_.cluster, id, size);
+    BlobBuilder builder(storage_.sealer(), id, size);
     std::vector<BlobPointer> pointers;
     size_t turn_bytes = 0;
     for (Waiter& waiter : batch) {

@@ -21,11 +21,11 @@ Task<Result<Bytes>> ReadThroughMemory(const Storage& storage, Piece piece) {
 
 Task<Result<Bytes>> ReadPastMemory(const Storage& storage, Piece piece) {
   CO_ASSIGN_OR_RETURN(Bytes stored, co_await storage.cache->ReadStored(piece, Lane::kClient));
-  Result<Bytes> chunks = co_await OpenBlobChunks(storage.cluster, piece, std::move(stored));
+  Result<Bytes> chunks = co_await OpenBlobChunks(storage.sealer(), piece, std::move(stored));
   if (chunks.ok()) co_return chunks;
   // The damage may be only in a cached copy, here or at a peer.
   CO_ASSIGN_OR_RETURN(stored, co_await storage.cache->Refetch(piece));
-  co_return co_await OpenBlobChunks(storage.cluster, piece, std::move(stored));
+  co_return co_await OpenBlobChunks(storage.sealer(), piece, std::move(stored));
 }
 
 }  // namespace

@@ -133,7 +133,7 @@ Status BlockReader::ChargeForWindow(uint64_t bytes) {
 Status BlockReader::TakeFromWindow() {
   const std::string_view stored =
       window_.bytes.view().substr(piece_.offset - window_.piece.offset, piece_.size);
-  ASSIGN_OR_RETURN(block_, Block::Check(storage_.cluster, piece_, stored));
+  ASSIGN_OR_RETURN(block_, Block::Check(storage_.sealer(), piece_, stored));
   // A row's header says whether it has expired, which even a scan of keys alone must know.
   const bool needs_tail = options_.needs_tail || block_.HasRowHeaders();
   return needs_tail ? block_.Inflate(piece_, inflated_) : kOk;

@@ -19,7 +19,7 @@ auto ReadAndDecode(Cache& cache, Piece piece, Decode decode) -> Task<decltype(de
 Task<Result<Piece>> LocateHashIndex(const Storage& storage, const TableInfo& table) {
   return ReadAndDecode(*storage.cache, RootPiece(table), [&](const Bytes& stored) -> Result<Piece> {
     ASSIGN_OR_RETURN(const Block root,
-                     Block::Check(storage.cluster, RootPiece(table), stored.view()));
+                     Block::Check(storage.sealer(), RootPiece(table), stored.view()));
     return HashIndex::Locate(table, root);
   });
 }
@@ -84,7 +84,7 @@ Task<Result<HashIndex>> LoadHashIndex(const Storage& storage, const TableInfo& t
   const std::shared_ptr<const void> charge = storage.cache->memory().SetAside(piece.size);
   if (!charge) co_return Error{ErrorCode::kOverloaded, "the cache has no room for a hash index"};
   co_return co_await ReadAndDecode(*storage.cache, piece, [&](const Bytes& stored) {
-    return HashIndex::Decode(storage.cluster, piece, stored.view(), charge);
+    return HashIndex::Decode(storage.sealer(), piece, stored.view(), charge);
   });
 }
 
@@ -95,8 +95,8 @@ Task<Status> VerifyHashIndex(const Storage& storage, const TableInfo& table) {
                                              TablePiece(table, 0, table.size), Lane::kBulk));
   CO_ASSIGN_OR_RETURN(
       const HashIndex index,
-      HashIndex::Decode(storage.cluster, piece, bytes.view().substr(piece.offset, piece.size)));
-  co_return Verifier(storage.cluster, table, bytes.view(), piece, index).Run();
+      HashIndex::Decode(storage.sealer(), piece, bytes.view().substr(piece.offset, piece.size)));
+  co_return Verifier(storage.sealer(), table, bytes.view(), piece, index).Run();
 }
 
 }  // namespace varve

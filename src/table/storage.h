@@ -60,6 +60,10 @@ struct Storage {
   // If null, each page of a scan reads only for itself.
   ReadAheadPool* read_ahead = nullptr;
   std::optional<Site> site;
+  std::optional<ClusterId> family;  // As in the cluster's Identity.
+
+  // The id that the checksums of tables and blobs cover. All other objects' cover `cluster`.
+  ClusterId sealer() const { return family.value_or(cluster); }
 
   void NoteProgress() const {
     if (progress != nullptr) ++*progress;

@@ -22,7 +22,7 @@ constexpr RowKind kNoKind{};
 }  // namespace
 
 TableBuilder::TableBuilder(const Storage& storage, ObjectId id)
-    : cluster_(storage.cluster),
+    : cluster_(storage.sealer()),
       block_bytes_(storage.tuning.block_bytes),
       table_bytes_(storage.tuning.table_bytes),
       info_{.id = id, .oldest_ts = Timestamp::Max()},

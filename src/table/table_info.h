@@ -45,6 +45,7 @@ struct TableInfo {
   // Compaction is to rewrite it: it holds dead rows, or may point to a draining blob.
   bool due = false;
   // In a table of tokens, the latest NOTAFTER of their writes. In one of timers, the last due.
+  // In one of rows, the latest expiry, so zero if none of them expires.
   Timestamp latest_deadline;
   OptionalFields optional_fields;
 

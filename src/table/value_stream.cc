@@ -169,7 +169,7 @@ Task<Result<Bytes>> ValueStream::Open(const Storage& storage, const Early& early
   const Piece piece = PieceOf(early.pointer);
   if (const Result<Bytes> stored = co_await early.read->Wait(); stored.ok()) {
     Result<Bytes> value = co_await OpenBlobChunks(
-        storage.cluster, piece,
+        storage.sealer(), piece,
         stored->Slice(piece.offset - early.read->piece().offset, piece.size));
     if (value.ok()) co_return value;
   }

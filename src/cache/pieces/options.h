@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/executor.h"
@@ -23,6 +24,8 @@ struct CacheOptions {
   uint64_t disk_unit_bytes = 1 * kMiB;
   PeerAccess peers;
   CopyTuning tuning;
+  // For a clone, the id that the checksums of its tables and blobs cover.
+  std::optional<ClusterId> family;
 };
 
 }  // namespace varve

@@ -128,16 +128,19 @@ S3Answer S3Answer::Read(const S3Settings& settings, const S3Request& request,
   }
   const Bytes& body = answer.http.body;
   const bool is_get = request.method == "GET";
+  const bool is_copy = request.headers.contains("x-amz-copy-source");
   const bool of_setting =
       request.query.contains("lifecycle") || request.query.contains("versioning");
-  if (answer.ok() && (of_setting || (is_get ? !request.key.empty() : body.empty()))) return answer;
+  if (answer.ok() && (of_setting || (is_get ? !request.key.empty() : body.empty() && !is_copy)))
+    return answer;
 
   // Even a 200 can hold an error, or broken XML, and a batched delete's holds one for each key.
   pugi::xml_document document;
   const bool parsed = document.load_buffer(body.data(), body.size());
   const pugi::xml_node deleted = document.child("DeleteResult");
   const pugi::xml_node error = (deleted.empty() ? document.root() : deleted).child("Error");
-  const pugi::xml_node result = is_get ? document.child("ListBucketResult") : deleted;
+  pugi::xml_node result = is_get ? document.child("ListBucketResult") : deleted;
+  if (is_copy) result = document.child("CopyObjectResult");
   if (!error.child("Code").text().empty()) {
     answer.code = error.child_value("Code");
     answer.message = error.child_value("Message");

@@ -1,7 +1,6 @@
 #include "store/s3/s3_backend.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <deque>
 #include <sstream>
 
@@ -362,11 +361,7 @@ class S3Backend : public Backend {
 }  // namespace
 
 Result<std::unique_ptr<Backend>> OpenS3Backend(const std::string& url, const StoreTuning& tuning) {
-  const auto environment = [](const char* name) -> std::string {
-    const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets any.
-    return value == nullptr ? "" : value;
-  };
-  ASSIGN_OR_RETURN(const S3Settings settings, S3Settings::Parse(url, environment));
+  ASSIGN_OR_RETURN(const S3Settings settings, S3Settings::Parse(url));
   return std::make_unique<S3Backend>(settings, tuning.FittedTo(StoreDescriptors()));
 }
 

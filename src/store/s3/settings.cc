@@ -176,4 +176,11 @@ Result<S3Settings> S3Settings::Parse(std::string_view url, const Environment& va
   return settings;
 }
 
+Result<S3Settings> S3Settings::Parse(std::string_view url) {
+  return Parse(url, [](const char* name) -> std::string {
+    const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets any.
+    return value == nullptr ? "" : value;
+  });
+}
+
 }  // namespace varve

@@ -13,6 +13,8 @@ namespace varve {
 struct S3Settings {
   // Sends no request, and runs no program.
   static Result<S3Settings> Parse(std::string_view url, const Environment& variables);
+  // The same, with this process's variables.
+  static Result<S3Settings> Parse(std::string_view url);
 
   std::string bucket;
   std::string prefix;  // Of every key: empty, or ending in "/".
