@@ -126,15 +126,14 @@ class ErrorChecker {
   // A change of expiry copies a large value, in vain if another write of the key commits meanwhile.
   bool CopyWasOvertaken(const Operation& operation) const {
     if (operation.error->message.find("could not be copied") == std::string::npos) return false;
+    const Write& own = *operation.As<CommitCall>()->write;
+    const Timestamp known = truth_.LowerBound(operation.sent - kLongestHeartbeat);
     const auto overtakes = [&](const Op& op, const Write& other) {
-      const auto was_under_way = [&](const Operation* copy) {
-        return copy->sent <= operation.answered &&
-               (!copy->ok() || copy->answered + kLongestHeartbeat >= operation.sent);
-      };
-      return other.committed && std::ranges::any_of(other.copies, was_under_way) &&
+      return &other != &own && other.committed > known &&
+             other.copies.front()->sent <= operation.answered &&
              std::ranges::count(other.commit.ops, op.key, &Op::key) > 0;
     };
-    return std::ranges::any_of(operation.As<CommitCall>()->write->commit.ops, [&](const Op& op) {
+    return std::ranges::any_of(own.commit.ops, [&](const Op& op) {
       return op.kind == OpKind::kExpire &&
              std::ranges::any_of(history_.writes, std::bind_front(overtakes, std::cref(op)));
     });
