@@ -100,6 +100,14 @@ void Client::HangUp() {
   MoveAnywhere();
 }
 
+Task<const Operation*> Client::Ask(Call call) {
+  if (!connected() || random_.Chance(0.3)) MoveAnywhere();
+  const Operation* operation =
+      co_await Send(std::move(call)).OrAt(Now() + random_.Spread(200ms, 8s), nullptr);
+  if (operation == nullptr) MoveAnywhere();
+  co_return operation;
+}
+
 Write& Client::Prepare(Commit commit, bool harmless) {
   std::deque<Write>& writes = stage_.history.writes;
   const std::string marker = harmless ? "" : fmt::format("{}{:05}", kMarkerPrefix, writes.size());

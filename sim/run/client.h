@@ -22,6 +22,8 @@ class Client {
 
   // Returns at once, so that calls can be pipelined. The future gives the call's record.
   Future<const Operation*> Send(Call call);
+  // Sends it to any node. Null if it lost patience, and moved to another.
+  Task<const Operation*> Ask(Call call);
 
   // Puts the commit in the history, with a marker unless it is `harmless`.
   Write& Prepare(Commit commit, bool harmless = false);

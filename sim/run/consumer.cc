@@ -21,35 +21,28 @@ Task<> Consumer::Run() {
                             .keys_only = random_.Chance(0.2),
                             .with_old = random_.Chance(0.5)};
     const bool keeps_cursor = random_.Chance(0.5);
-    if (const Operation* listing = keeps_cursor ? co_await Ask(CursorsCall{}) : nullptr) {
+    if (const Operation* listing = keeps_cursor ? co_await client_.Ask(CursorsCall{}) : nullptr) {
       const std::vector<FeedCursor>& cursors = listing->As<CursorsCall>()->answer;
       const auto own = std::ranges::find(cursors, name_, &FeedCursor::name);
       if (own != cursors.end() && random_.Chance(0.7)) since = own->ts;
     }
     co_await Follow(since, query, keeps_cursor);
-    if (keeps_cursor && random_.Chance(0.3)) co_await Ask(AdminCall{MoveCursor{name_}});
+    if (keeps_cursor && random_.Chance(0.3)) co_await client_.Ask(AdminCall{MoveCursor{name_}});
   }
 }
 
 Task<> Consumer::Follow(Timestamp since, ChangeQuery query, bool keeps_cursor) {
   for (size_t pages = random_.Spread(1, 20);
        pages > 0 && stage_.world().now() < stage_.plan.duration; --pages) {
-    if (keeps_cursor && random_.Chance(0.3)) co_await Ask(AdminCall{MoveCursor{name_, since}});
+    if (keeps_cursor && random_.Chance(0.3))
+      co_await client_.Ask(AdminCall{MoveCursor{name_, since}});
     if (random_.Chance(0.3)) co_await Think();
     const Duration block = random_.Chance(0.3) ? random_.Spread(1ms, 3s) : 0s;
-    const Operation* read = co_await Ask(ChangesCall{since, query, block});
+    const Operation* read = co_await client_.Ask(ChangesCall{since, query, block});
     if (read == nullptr) continue;
     if (read->Is(ErrorCode::kTooOld)) break;
     since = read->ts().value_or(since);
   }
-}
-
-Task<const Operation*> Consumer::Ask(Call call) {
-  if (!client_.connected() || random_.Chance(0.3)) client_.MoveAnywhere();
-  const Operation* operation =
-      co_await client_.Send(std::move(call)).OrAt(Now() + random_.Spread(200ms, 8s), nullptr);
-  if (operation == nullptr) client_.MoveAnywhere();
-  co_return operation;
 }
 
 Task<> Consumer::Think() { co_await Sleep(random_.Between(0s, 2 * stage_.plan.think)); }

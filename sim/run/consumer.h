@@ -17,8 +17,6 @@ class Consumer {
   Task<> Run();
   // Until it is too old, or loses interest.
   Task<> Follow(Timestamp since, ChangeQuery query, bool keeps_cursor);
-  // Null if it lost patience, and moved to another node.
-  Task<const Operation*> Ask(Call call);
   Task<> Think();
 
   Stage& stage_;

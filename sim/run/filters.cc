@@ -6,17 +6,11 @@
 
 #include "base/envelope.h"
 #include "layers/filter/filter.h"
-#include "sim/world/random.h"
 
 namespace varve::sim {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-const char* AnyScalar(Random& random) {
-  return random.OneOf({"1", "2", "2", "10", "-3", "2.5", R"("2")", R"("10")", R"("b")",
-                       R"("\u0062")", "true", "null"});
-}
 
 const char* AnyField(Random& random) { return random.OneOf({"a", "a", "b", "o.a", "o", "p"}); }
 
@@ -47,6 +41,11 @@ bool Meets(const Json& object, const Condition& condition) {
 }
 
 }  // namespace
+
+const char* AnyScalar(Random& random) {
+  return random.OneOf({"1", "2", "2.0", "10", "-3", "2.5", R"("2")", R"("10")", R"("b")",
+                       R"("\u0062")", "true", "null"});
+}
 
 Bytes MaybeAsJson(Bytes value) {
   Random random(Checksum(value.view()));

@@ -7,11 +7,15 @@
 #include <vector>
 
 #include "layers/query.h"
+#include "sim/world/random.h"
 
 namespace varve::sim {
 
 // For some values, JSON of the same size that a filter may keep. A few of those are malformed.
 Bytes MaybeAsJson(Bytes value);
+
+// One that those values have in their fields.
+const char* AnyScalar(Random& random);
 
 RangeQuery MaybeFiltered(RangeQuery query);
 

@@ -55,6 +55,10 @@ std::string Text(const AdminCall& call) {
     return fmt::format("CURSOR {} {} {}", move->ts ? "SET" : "DEL", move->name,
                        move->ts.value_or(Timestamp{}));
   }
+  if (const auto* create = std::get_if<CreateIndex>(&call.command)) {
+    return "INDEX CREATE " + create->index.name;
+  }
+  if (const auto* drop = std::get_if<DropIndex>(&call.command)) return "INDEX DROP " + drop->name;
   const auto& setting = std::get<Configure>(call.command).changes.front();
   return fmt::format("CONFIG SET {} {}us", setting.name, setting.value.count());
 }

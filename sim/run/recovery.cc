@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "compaction/room.h"
+#include "sim/run/indexes.h"
 #include "sim/run/truth.h"
 
 namespace varve::sim {
@@ -174,6 +175,21 @@ Task<Status> AwaitReaping(Stage& stage, Client& client) {
   co_return kOk;
 }
 
+// Every index gets built, ends with few entries but its rows', answers, and leaves none if dropped.
+Task<Status> AwaitIndexes(Stage& stage, Client& client) {
+  const std::vector<IndexDefinition> indexes = stage.Leader().view()->state->indexes;
+  if (!indexes.empty()) CO_RETURN_IF_ERROR(co_await AwaitSettledIndexes(stage, kRecoveryLimit));
+  for (const IndexDefinition& index : indexes) {
+    for (const RangeQuery& query : SomeLookups(index)) {
+      CO_RETURN_IF_ERROR(
+          co_await Insist(client, stage.AnyMachine(), Call(RangeCall{When::Latest(), query})));
+    }
+    CO_RETURN_IF_ERROR(
+        co_await Insist(client, stage.AnyMachine(), Call(AdminCall{DropIndex{index.name}})));
+  }
+  co_return co_await AwaitSettledIndexes(stage, kRecoveryLimit);
+}
+
 // The reserve is no garbage, but it must shrink to the size that it has for so little data.
 Task<Status> AwaitSmallReserve(Stage& stage) {
   uint64_t least_share = 0;
@@ -202,6 +218,7 @@ Task<Status> Recover(Stage& stage, Client& client) {
   co_await OutlastUnknownWrites(stage);
   CO_RETURN_IF_ERROR(co_await ReadMarkers(stage, client));
   CO_RETURN_IF_ERROR(co_await AwaitReaping(stage, client));
+  CO_RETURN_IF_ERROR(co_await AwaitIndexes(stage, client));
   CO_RETURN_IF_ERROR(co_await AwaitSpace(stage));
   CO_RETURN_IF_ERROR(co_await AwaitSmallReserve(stage));
   const AdminCall outlast_digests{Configure{{{"retention", 1h}}}};

@@ -15,11 +15,14 @@ Workload::Workload(Stage& stage) : requests_(stage), flood_(stage, requests_.Spl
     actors_.emplace_back(stage, requests_.Split(), actions);
   for (auto left = random.OneOf<size_t>({0, 1, 3}); left > 0; --left)
     consumers_.emplace_back(stage, requests_.Split(), fmt::format("consumer-{}", left));
+  for (auto left = random.OneOf<size_t>({0, 0, 1, 2}); left > 0; --left)
+    index_users_.emplace_back(stage, requests_.Split());
 }
 
 bool Workload::finished() const {
   return flood_.finished() && std::ranges::all_of(actors_, &Actor::finished) &&
-         std::ranges::all_of(consumers_, &Consumer::finished);
+         std::ranges::all_of(consumers_, &Consumer::finished) &&
+         std::ranges::all_of(index_users_, &IndexUser::finished);
 }
 
 std::vector<Actor::Action> Actor::DrawActions(Random& random) {

@@ -5,6 +5,7 @@
 #include "sim/run/client.h"
 #include "sim/run/consumer.h"
 #include "sim/run/flood.h"
+#include "sim/run/indexes.h"
 #include "sim/run/requests.h"
 
 namespace varve::sim {
@@ -65,6 +66,7 @@ class Workload {
   Flood flood_;
   std::deque<Actor> actors_;
   std::deque<Consumer> consumers_;
+  std::deque<IndexUser> index_users_;
 };
 
 }  // namespace varve::sim

@@ -81,10 +81,12 @@ Task<Result<std::vector<Round>>> MakeFirstRounds(Store& store, ClusterId cluster
 Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, Timestamp ts,
                             Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on,
                             std::vector<Round> rounds, FormatNumber format,
-                            std::optional<Site> site, std::vector<FeedCursor> cursors) {
+                            std::optional<Site> site, std::vector<FeedCursor> cursors,
+                            std::vector<IndexDefinition> indexes) {
   ClusterState state{.settings = settings, .horizon = std::min(horizon, ts)};
   state.format = format;
   state.cursors = std::move(cursors);
+  state.indexes = std::move(indexes);
   state.timeline.spans = {{.until = ts}};
   state.calendar.lines = {Calendar::Line::Quiet({})};
   if (restored_on) {

@@ -66,7 +66,8 @@ Task<Status> WriteFirstRoot(Store& store, ClusterId cluster, Settings settings, 
                             Timestamp horizon, Tree tree, std::optional<Timestamp> restored_on = {},
                             std::vector<Round> rounds = {},
                             FormatNumber format = kFirstExtensibleFormat,
-                            std::optional<Site> site = {}, std::vector<FeedCursor> cursors = {});
+                            std::optional<Site> site = {}, std::vector<FeedCursor> cursors = {},
+                            std::vector<IndexDefinition> indexes = {});
 
 // Both steps, for a cluster with no rows. `url` is as for FindSite.
 Task<Status> InitCluster(Store& store, Identity identity, Settings settings, std::string url = "");

@@ -3,6 +3,7 @@
 
 #include "base/hooks.h"
 #include "compaction/blob_plan.h"
+#include "compaction/index/dead_entries.h"
 #include "compaction/jobs.h"
 #include "compaction/merge_step.h"
 #include "compaction/new_samples.h"
@@ -53,6 +54,19 @@ Task<Status> Advance(const Checkpoint& base, Rewriter& rewriter, Space space, st
   const std::optional<Slice> slice = NextSlice(runs, tuning);
   if (!slice) co_return kOk;
   co_return co_await MergeSlice(base, rewriter, space, runs, all.subspan(merge.target + 1), *slice);
+}
+
+// For when no merge of entries is under way.
+Task<Status> DropDeadEntries(const Checkpoint& base, Rewriter& rewriter, std::span<Run> runs) {
+  const std::optional<DeadEntries> dead =
+      FindDeadEntries(runs, base.manifest().cut.state.horizon, rewriter.tuning());
+  if (!dead) co_return kOk;
+  REACHED("index.dead_entries_dropped");
+  const Merge merge{dead->first_run, runs.size() - 1};
+  if (merge.first < merge.target) {
+    co_return co_await Advance(base, rewriter, Space::kEntries, runs, merge);
+  }
+  co_return co_await MergeSlice(base, rewriter, Space::kEntries, runs.last(1), {}, dead->slice);
 }
 
 // Rewrites some of the due tables of one run, which may be part of a merge.
@@ -133,6 +147,9 @@ Backlog BacklogOf(const Checkpoint& checkpoint, Room room) {
     backlog[Chore::kMerge] += BytesToMerge(tree.runs(space), tuning) +
                               (std::ranges::any_of(tree.runs(space), has_expired) ? 1 : 0);
   }
+  if (const auto dead = FindDeadEntries(tree.entry_runs, state.horizon, tuning)) {
+    backlog[Chore::kMerge] += tree.entry_runs[dead->first_run].bytes();
+  }
   if (const auto purge =
           NextPurge(tree, state.horizon, TuningFor(checkpoint, room), room, kAnyBytes)) {
     backlog[Chore::kPurge] = purge->backlog_bytes;
@@ -157,7 +174,6 @@ Task<Result<TreeEdit>> Compact(Job job) {
   TreeEdit edit;
 
   for (const Space space : kSpaces) {
-    if (KeepsVersions(space)) continue;
     for (Run& run : tree.runs(space)) {
       if (std::erase_if(run.tables, IsExpired(space, base.cut.state)) > 0) {
         REACHED("compaction.tokens_expired");
@@ -176,6 +192,8 @@ Task<Result<TreeEdit>> Compact(Job job) {
     if (space != Space::kRows && MayDo(job, Chore::kMerge)) {
       if (const std::optional<Merge> merge = NextMerge(runs, tuning)) {
         CO_RETURN_IF_ERROR(co_await Advance(*job.base, rewriter, space, runs, *merge));
+      } else if (space == Space::kEntries) {
+        CO_RETURN_IF_ERROR(co_await DropDeadEntries(*job.base, rewriter, runs));
       }
     }
     RemoveEmptyRuns(runs);

@@ -45,6 +45,7 @@ Task<Result<TreeEdit>> WriteRuns(Job job, std::optional<StorageTuning> tuning,
     return kOk;
   };
   for (const Space space : kSpaces) {
+    if (!added[space]) continue;
     Rewrite rewrite{space, std::move(added[space]),
                     RowFilter(space, cut.state, !base.runs(space).empty())};
     if (space == Space::kRows) rewrite.on_read = note_row;
@@ -61,13 +62,12 @@ Task<Result<TreeEdit>> Flush(Job job, Generations sealed, Cut cut) {
   for (const auto& generation : sealed) extent.Add(*generation, job.base->storage().tuning);
   const StorageTuning tuning = Scaled(job.base->storage().tuning, extent, job.room);
   BySpace<std::unique_ptr<RowCursor>> added;
-  for (const Space space : kSpaces) added[space] = Merged(sealed, space);
+  for (const Space space : kLoggedSpaces) added[space] = Merged(sealed, space);
   co_return co_await WriteRuns(std::move(job), tuning, std::move(added), std::move(cut));
 }
 
 Task<Result<TreeEdit>> FlushRows(Job job, Space space, std::unique_ptr<RowCursor> rows, Cut cut) {
   BySpace<std::unique_ptr<RowCursor>> added;
-  for (std::unique_ptr<RowCursor>& none : added.values) none = NewMergingCursor({});
   added[space] = std::move(rows);
   return WriteRuns(std::move(job), std::nullopt, std::move(added), std::move(cut));
 }

@@ -39,6 +39,8 @@ void RunWriter::Add(const RowView& row, bool due) {
     Release();
     table_ends_ |= std::exchange(long_key_, false);
     table_ends_ |= cuts_.CutsBefore(row.key);
+    // So that a dropped index's tables can go unread.
+    table_ends_ |= space_ == Space::kEntries && IndexOfEntry(row.key) != IndexOfEntry(key_);
     key_ = row.key;
     newer_ts_ = {};
   }
@@ -78,9 +80,9 @@ void RunWriter::Release() {
     payloads.remove_prefix(held.size);
     building_.back().builder.Add(row);
     building_.back().notes.due |= held.due;
-    if (KeepsVersions(space_)) {
+    if (space_ == Space::kRows) {
       Note(row, newer_ts_);
-    } else {
+    } else if (!KeepsVersions(space_)) {
       Timestamp& latest = building_.back().notes.latest_deadline;
       latest = std::max(latest, DeadlineOf(row, space_));
     }

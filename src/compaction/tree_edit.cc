@@ -58,6 +58,7 @@ void ApplyEdit(const TreeEdit& edit, Tree& tree) {
     if (space != Space::kRows) EditRuns(edit.runs[space], tree.runs(space));
   }
   tree.blobs = EditBlobs(edit, tree.blobs);
+  if (edit.indexes) tree.indexes = *edit.indexes;
 }
 
 }  // namespace varve

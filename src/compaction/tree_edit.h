@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -49,6 +50,9 @@ struct TreeEdit {
   // The tables that a purge has left with no row that is dead at its horizon.
   absl::flat_hash_set<ObjectId> purged;
   Timestamp purge_horizon;
+
+  // If set, all of the tree's.
+  std::optional<std::vector<IndexProgress>> indexes;
 };
 
 // `tree` is the job's base, or that with edits of the other kind of job applied.

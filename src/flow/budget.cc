@@ -32,7 +32,7 @@ Allowance Budget::Allow(const Demand& demand) const {
                                   (static_cast<double>(tuning_.ingest_bytes) - generation),
                               "ingest"},
                         Cause{2 * demand.flush_intervals, "interval"}, Cause{load, "load"},
-                        Cause{demand.awaited, "checkpoint"}},
+                        Cause{demand.awaited, "checkpoint"}, Cause{demand.building, "index"}},
                        {}, &Cause::first);
   if (urgency >= 1) return {std::numeric_limits<double>::infinity(), trouble, backlog_};
 

@@ -48,6 +48,8 @@ struct Demand {
   bool needs_room = false;
   // A client waits for the next checkpoint.
   bool awaited = false;
+  // An index is being built, and until then its lookups scan.
+  bool building = false;
 };
 
 struct Allowance {

@@ -58,6 +58,13 @@ bool IsSound(const std::vector<FeedCursor>& cursors) {
   return cursors.size() <= kMaxCursors && std::ranges::all_of(cursors, sound);
 }
 
+bool IsSound(const std::vector<IndexDefinition>& indexes) {
+  const auto sound = [](const IndexDefinition& index) { return CheckDefinition(index).ok(); };
+  return indexes.size() <= kMaxIndexes && std::ranges::all_of(indexes, sound) &&
+         std::ranges::adjacent_find(indexes, std::greater_equal(), &IndexDefinition::id) ==
+             indexes.end();
+}
+
 }  // namespace
 
 Status ChangeSetting(Settings& settings, std::string_view name, Duration value) {
@@ -95,15 +102,14 @@ std::string_view DurabilityOf(const Settings& settings) {
   return IsDurable(settings) ? "deputies" : "store";
 }
 
-Status CheckCursorName(std::string_view name) {
-  if (!name.empty() && name.size() <= kMaxCursorNameBytes &&
+Status CheckName(std::string_view what, std::string_view name) {
+  if (!name.empty() && name.size() <= kMaxNameBytes &&
       std::ranges::all_of(name, absl::ascii_isgraph)) {
     return kOk;
   }
-  return MakeError(
-      ErrorCode::kInvalid,
-      "a cursor's name has 1 to {} printable ASCII characters and no spaces, unlike {}",
-      kMaxCursorNameBytes, Quoted(name));
+  return MakeError(ErrorCode::kInvalid,
+                   "{}'s name has 1 to {} printable ASCII characters and no spaces, unlike {}",
+                   what, kMaxNameBytes, Quoted(name));
 }
 
 bool IsSound(Timestamp ts) {
@@ -124,7 +130,7 @@ bool IsSound(const ClusterState& state) {
          IsSound(state.horizon) && IsSound(state.token_horizon) && IsSound(state.timer_horizon) &&
          IsSound(state.closed_blob_ticket) && IsSound(state.timeline) &&
          IsSound(state.calendar.lines) && IsSound(state.calendar.unchecked) &&
-         IsSound(state.standstills) && IsSound(state.cursors) &&
+         IsSound(state.standstills) && IsSound(state.cursors) && IsSound(state.indexes) &&
          IsSound(ClusterTime{state.restored_on, state.lead_at_step.value_or(0s)}) &&
          std::ranges::all_of(
              state.lost_tails,

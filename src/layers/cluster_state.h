@@ -11,6 +11,7 @@
 #include "base/optional_fields.h"
 #include "base/result.h"
 #include "base/types.h"
+#include "layers/index/definition.h"
 #include "store/place.h"
 #include "time/evidence/calendar.h"
 #include "time/evidence/timeline.h"
@@ -89,9 +90,11 @@ struct FeedCursor {
 };
 
 inline constexpr size_t kMaxCursors = 1'024;
-inline constexpr size_t kMaxCursorNameBytes = 128;
+inline constexpr size_t kMaxNameBytes = 128;
 // Fails with kInvalid unless it is printable ASCII with no spaces, and neither empty nor too long.
-Status CheckCursorName(std::string_view name);
+// `what` is the thing that would have it, such as "a cursor".
+Status CheckName(std::string_view what, std::string_view name);
+inline Status CheckCursorName(std::string_view name) { return CheckName("a cursor", name); }
 
 // The timestamps from `from` up to, but not including, `until`.
 struct TimeSpan {
@@ -163,6 +166,8 @@ struct ClusterState {
   // it. The clock goes on from the end of the last (H9).
   std::vector<TimeSpan> lost_tails;
   std::optional<StoreFolder> folder;  // Of the residence.
+  // From format 4. Oldest first.
+  std::vector<IndexDefinition> indexes;
 };
 
 // Whether a value from the store or from a peer is one that a node could have written. Sums and

@@ -10,6 +10,23 @@
 
 namespace varve {
 
+// Whether the range's own prefix, or its two bounds, keep it to the keys with this prefix.
+inline bool LiesWithin(const KeyRange& range, const std::string& prefix) {
+  if (range.prefix.starts_with(prefix)) return true;
+  if (!range.lower || range.lower->key < prefix || !range.upper) return false;
+  const Bound& upper = *range.upper;
+  if (upper.key < prefix || upper.key.starts_with(prefix)) return true;
+  // Or that is the first string after them, and is left out.
+  const size_t last = prefix.find_last_not_of('\xff');
+  return !upper.inclusive && last != std::string::npos &&
+         upper.key == prefix.substr(0, last) + static_cast<char>(prefix[last] + 1);
+}
+
+// Whether a scan at `ts` takes this row, which is its key's newest then.
+inline bool IsScanned(const RowView& row, const RangeQuery& query, Timestamp ts) {
+  return PresentAt(row, ts) || (query.with_expired && StoredAt(row, ts));
+}
+
 // A range of keys, as a scan meets it.
 class Course {
  public:

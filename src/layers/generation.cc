@@ -6,6 +6,7 @@
 
 #include "base/hooks.h"
 #include "base/prefetch.h"
+#include "layers/index/ingest_entries.h"
 #include "table/blob_format.h"
 #include "table/filter.h"
 
@@ -104,11 +105,15 @@ void PrefetchChains(const KeyIndex& index, std::span<const uint64_t> hashes) {
 
 }  // namespace
 
-size_t Generation::bytes() const { return sizeof(*this) + key_arena_.bytes() + row_arena_.bytes(); }
+size_t Generation::bytes() const {
+  return sizeof(*this) + key_arena_.bytes() + row_arena_.bytes() +
+         (entries_ ? entries_->bytes() : 0);
+}
 
 void Generation::Add(Space space, std::span<const RowView> rows) {
   for (const RowView& row : rows) {
     sizes_.flushed += FlushedBytes(row);
+    if (entries_ && space == Space::kRows) sizes_.flushed += entries_->MostFlushedBytes(row);
     if (!IsPointer(row.kind)) continue;
     if (const Result<BlobPointer> pointer = DecodeBlobPointer(row.body()); pointer.ok()) {
       sizes_.in_blobs += pointer->value_size;
@@ -116,7 +121,7 @@ void Generation::Add(Space space, std::span<const RowView> rows) {
     }
   }
   for (size_t first = 0; first < rows.size(); first += KeyTree::kGroupKeys) {
-    AddGroup(spaces_[space],
+    AddGroup(KeysOf(space),
              rows.subspan(first, std::min(KeyTree::kGroupKeys, rows.size() - first)));
   }
 }
@@ -151,26 +156,26 @@ void Generation::AddGroup(Keys& keys, std::span<const RowView> rows) {
       keys.index.Insert(node, hashes[i]);
       new_keys.push_back(node);
     }
-    if (&keys == &spaces_[Space::kRows]) commit_order_.Append(node, added);
+    if (&keys == &KeysOf(Space::kRows)) commit_order_.Append(node, added);
   }
   keys.sorted.Insert({new_keys.data(), new_keys.size()});
-  if (&keys == &spaces_[Space::kRows]) keys_added_.fetch_add(keys_added, std::memory_order_relaxed);
+  if (&keys == &KeysOf(Space::kRows)) keys_added_.fetch_add(keys_added, std::memory_order_relaxed);
 }
 
 std::optional<RowView> Generation::Find(Space space, std::string_view key, uint64_t key_hash,
                                         Timestamp at) const {
-  const KeyNode* node = spaces_[space].index.Find(key, key_hash);
+  const KeyNode* node = KeysOf(space).index.Find(key, key_hash);
   const RowNode* row = node == nullptr ? nullptr : node->newest()->AtOrBefore(at);
   if (row == nullptr) return std::nullopt;
   return row->Row(node->key());
 }
 
 void Generation::PrefetchKeys(Space space, std::span<const uint64_t> key_hashes) const {
-  PrefetchChains(spaces_[space].index, key_hashes);
+  PrefetchChains(KeysOf(space).index, key_hashes);
 }
 
 std::unique_ptr<RowCursor> Generation::NewCursor(Space space, const CursorStart& start) const {
-  return std::make_unique<GenerationCursor>(spaces_[space].sorted, start);
+  return std::make_unique<GenerationCursor>(KeysOf(space).sorted, start);
 }
 
 }  // namespace varve

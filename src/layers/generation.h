@@ -19,6 +19,8 @@
 
 namespace varve {
 
+class IngestEntries;
+
 // About the most that a row takes in a table, with its share of the filter and the index.
 inline size_t FlushedBytes(const RowView& row) {
   constexpr size_t kOverheadBytes = 16;
@@ -28,8 +30,8 @@ inline size_t FlushedBytes(const RowView& row) {
   return bytes + row.key.size() * std::min(bytes, kHalfBlockBytes) / kHalfBlockBytes;
 }
 
-// The committed rows between two cuts, in memory. One thread adds while any number read, without
-// locks. A row never moves or changes while its generation lives.
+// The committed rows between two cuts, in memory, in each of kLoggedSpaces. One thread adds while
+// any number read, without locks. A row never moves or changes while its generation lives.
 class Generation {
  public:
   // What its rows will take in the store.
@@ -39,7 +41,8 @@ class Generation {
     uint64_t largest_blob = 0;
   };
 
-  explicit Generation(Timestamp after_ts) : after_ts_(after_ts) {}
+  explicit Generation(Timestamp after_ts, std::shared_ptr<IngestEntries> entries = nullptr)
+      : entries_(std::move(entries)), after_ts_(after_ts) {}
 
   // Every row is later than this.
   Timestamp after_ts() const { return after_ts_; }
@@ -71,6 +74,8 @@ class Generation {
   std::unique_ptr<RowCursor> NewCursor(Space space, const CursorStart& start = {}) const;
   // The users' rows, which a node adds in the order of their commits.
   const CommitOrder& commit_order() const { return commit_order_; }
+  // Null if there was no index when it began.
+  IngestEntries* entries() const { return entries_.get(); }
 
  private:
   // The keys of one space: in order for scans, and by hash for everything else.
@@ -81,13 +86,17 @@ class Generation {
     KeyIndex index;
   };
 
+  Keys& KeysOf(Space space) { return spaces_[static_cast<size_t>(space)]; }
+  const Keys& KeysOf(Space space) const { return spaces_[static_cast<size_t>(space)]; }
   void AddGroup(Keys& keys, std::span<const RowView> rows);
 
   // Keys lie apart from rows, so that a search touches few pages.
   Arena key_arena_;
   Arena row_arena_;
-  BySpace<Keys> spaces_ = {{Keys(key_arena_), Keys(key_arena_), Keys(key_arena_)}};
+  std::array<Keys, kLoggedSpaces.size()> spaces_ = {Keys(key_arena_), Keys(key_arena_),
+                                                    Keys(key_arena_)};
   CommitOrder commit_order_{row_arena_};
+  const std::shared_ptr<IngestEntries> entries_;
   Timestamp after_ts_;
   Sizes sizes_;
   std::atomic<int64_t> keys_added_ = 0;

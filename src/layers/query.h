@@ -84,6 +84,9 @@ struct RowFormat {
   char* (*after_version)(char* out, Timestamp expires_ts) = nullptr;
 };
 
+// With a slow store or a busy thread, a page that went on until full could time out on every try.
+inline constexpr Duration kLongestPage = 1s;
+
 class Filter;
 
 struct RangeQuery {

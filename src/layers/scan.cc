@@ -7,6 +7,7 @@
 #include "layers/course.h"
 #include "layers/filter/filtered_rows.h"
 #include "layers/gap_walk.h"
+#include "layers/index/candidates.h"
 #include "layers/row_collector.h"
 #include "layers/snapshot.h"
 #include "table/blob_format.h"
@@ -18,8 +19,6 @@ namespace varve {
 namespace {
 
 constexpr uint64_t kMaxHistoryBytes = 4 * kMaxValueBytes;
-// With a slow store or a busy thread, a page that went on until full could time out on every try.
-constexpr Duration kLongestPage = 1s;
 constexpr size_t kMostExpectedRows = 16'384;
 
 bool SkipsValues(const RangeQuery& query) { return query.keys_only && !query.filter; }
@@ -119,7 +118,7 @@ Task<Status> Walk(RowCursor& cursor, const Course& course, const RangeQuery& que
       cursor.SkipOutside(period);
       continue;
     }
-    if (PresentAt(row, page.ts) || (query.with_expired && StoredAt(row, page.ts))) {
+    if (IsScanned(row, query, page.ts)) {
       CO_RETURN_IF_ERROR(take(row));
     } else {
       gaps.Pass(row);
@@ -187,6 +186,9 @@ Status Snapshot::Collect(const RowView& row, FilteredRows& rows) const {
 }
 
 Task<Result<Page>> Snapshot::Range(const RangeQuery& query) const {
+  if (const auto indexed = query.filter ? ChooseIndex(*view_, ts_, query) : std::nullopt) {
+    co_return co_await RangeByIndex(query, *indexed);
+  }
   const Storage& storage = view_->checkpoint->storage();
   const Instant began = Now();
   const Course course(query.range, query.reverse);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,6 +19,7 @@ namespace varve {
 class FilteredRows;
 class ReadAhead;
 class RowCollector;
+struct IndexedTerm;
 
 // The committed state as of one timestamp, read through one View. A missing or damaged object is an
 // error (kNotFound, kUnavailable or kCorrupt), never an absent key. The snapshot and the arguments
@@ -89,6 +91,8 @@ class Snapshot {
   // Charges for a row of a page, and then adds it.
   Status Collect(const RowView& row, const RangeQuery& query, RowCollector& rows) const;
   Status Collect(const RowView& row, FilteredRows& rows) const;
+  Task<Result<Page>> RangeByIndex(const RangeQuery& query, const IndexedTerm& wanted) const;
+  Task<Status> SearchAll(std::span<Search> searches) const;
 
   ViewPtr view_;
   Timestamp ts_;

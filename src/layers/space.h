@@ -9,13 +9,17 @@ namespace varve {
 
 // Ingest and checkpoints hold separate sets of keys. Each has a SpaceRule.
 enum class Space : uint8_t {
-  kRows,    // The users' keys.
-  kTokens,  // One inline row for each write that carried a token, until the token horizon.
-  kTimers,  // One empty row for each row that will expire. See timer.h. From format 4.
-  kLast = kTimers,
+  kRows,     // The users' keys.
+  kTokens,   // One inline row for each write that carried a token, until the token horizon.
+  kTimers,   // One empty row for each row that will expire. See timer.h. From format 4.
+  kEntries,  // Of the indexes. See index/entry.h. From format 4.
+  kLast = kEntries,
 };
 
-inline constexpr std::array kSpaces = {Space::kRows, Space::kTokens, Space::kTimers};
+inline constexpr std::array kSpaces = {Space::kRows, Space::kTokens, Space::kTimers,
+                                       Space::kEntries};
+// The first few, whose rows go through the log and ingest.
+inline constexpr std::array kLoggedSpaces = {Space::kRows, Space::kTokens, Space::kTimers};
 static_assert(kSpaces.size() == static_cast<size_t>(Space::kLast) + 1);
 
 // One value for each space.

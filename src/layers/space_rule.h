@@ -1,6 +1,7 @@
 #pragma once
 
 #include "layers/cluster_state.h"
+#include "layers/index/entry.h"
 #include "layers/space.h"
 #include "table/table_info.h"
 
@@ -24,7 +25,8 @@ struct SpaceRule {
 inline constexpr BySpace<SpaceRule> kSpaceRules =
     ForEachSpace(SpaceRule{SpaceRule::Retention::kVersions, &ClusterState::horizon},
                  SpaceRule{SpaceRule::Retention::kUntilDeadline, &ClusterState::token_horizon},
-                 SpaceRule{SpaceRule::Retention::kUntilDue, &ClusterState::timer_horizon});
+                 SpaceRule{SpaceRule::Retention::kUntilDue, &ClusterState::timer_horizon},
+                 SpaceRule{SpaceRule::Retention::kVersions, &ClusterState::horizon});
 
 inline Timestamp HorizonOf(Space space, const ClusterState& state) {
   return state.*kSpaceRules[space].horizon;
@@ -36,6 +38,10 @@ constexpr bool KeepsVersions(Space space) {
 
 // Whether the table can be dropped whole, without being read.
 inline bool HasExpired(const TableInfo& table, Space space, const ClusterState& state) {
+  // A table holds the entries of one index.
+  if (space == Space::kEntries) {
+    return FindIndex(state.indexes, IndexOfEntry(table.first_key)) == nullptr;
+  }
   const Timestamp horizon = HorizonOf(space, state);
   return !KeepsVersions(space) && table.newest_ts <= horizon && table.latest_deadline <= horizon;
 }

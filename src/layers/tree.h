@@ -6,6 +6,7 @@
 
 #include "base/optional_fields.h"
 #include "layers/blob_list.h"
+#include "layers/index/definition.h"
 #include "layers/space.h"
 #include "table/table_info.h"
 
@@ -33,9 +34,14 @@ struct Tree {
   BlobList blobs;
   OptionalFields optional_fields;
   std::vector<Run> timer_runs;
+  // These two go together, and are true only of these very rows. A tree that is made of some of
+  // them must have neither. Its leader then builds the indexes again.
+  std::vector<Run> entry_runs;
+  std::vector<IndexProgress> indexes;
 
   // The stored layout needs a field for each space, since a later one must follow the others.
-  static constexpr auto kRuns = ForEachSpace(&Tree::row_runs, &Tree::token_runs, &Tree::timer_runs);
+  static constexpr auto kRuns =
+      ForEachSpace(&Tree::row_runs, &Tree::token_runs, &Tree::timer_runs, &Tree::entry_runs);
 
   const std::vector<Run>& runs(Space space) const { return this->*kRuns[space]; }
   std::vector<Run>& runs(Space space) { return this->*kRuns[space]; }

@@ -8,8 +8,8 @@
 namespace varve {
 namespace {
 
-constexpr auto kRunParts =
-    ForEachSpace(&TreeDelta::row_runs, &TreeDelta::token_runs, &TreeDelta::timer_runs);
+constexpr auto kRunParts = ForEachSpace(&TreeDelta::row_runs, &TreeDelta::token_runs,
+                                        &TreeDelta::timer_runs, &TreeDelta::entry_runs);
 
 using Runs = std::vector<TreeDelta::RunParts>;
 
@@ -161,6 +161,7 @@ TreeDelta DeltaBetween(const Tree& before, const Tree& after) {
     delta.*kRunParts[space] = matcher.Describe(after.runs(space), delta.marks);
   }
   DescribeBlobs(before.blobs, after.blobs, delta);
+  delta.indexes = after.indexes;
   return delta;
 }
 
@@ -174,7 +175,7 @@ Result<Tree> ApplyDelta(Tree before, TreeDelta delta) {
       tables[place]->samples[sample].dead_ts = dead_ts;
     }
   }
-  Tree after;
+  Tree after{.indexes = std::move(delta.indexes)};
   for (const Space space : kSpaces) {
     ASSIGN_OR_RETURN(after.runs(space), Assemble(std::move(delta.*kRunParts[space]), tables));
   }

@@ -54,6 +54,8 @@ struct TreeDelta {
   uint64_t live_bytes = 0;
   OptionalFields optional_fields;
   std::vector<RunParts> timer_runs;
+  std::vector<RunParts> entry_runs;
+  std::vector<IndexProgress> indexes;  // All of them.
 };
 
 TreeDelta DeltaBetween(const Tree& before, const Tree& after);

@@ -156,8 +156,9 @@ void Checkpoint::TellCache() const {
 std::vector<const OpenTable*> Checkpoint::TablesToIndex() const {
   std::vector<const OpenTable*> tables;
   uint64_t keys = 0;
-  for (const std::vector<OpenRun>& runs : runs_.values) {
-    for (const OpenRun& run : runs) {
+  // Entries are only ever scanned.
+  for (const Space space : kLoggedSpaces) {
+    for (const OpenRun& run : runs(space)) {
       for (const OpenTable& table : run.tables()) {
         const TableInfo& info = table.info();
         if (!HashIndex::Pays(info.rows, info.size)) continue;

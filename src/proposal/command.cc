@@ -128,6 +128,8 @@ Status Validate(const Command& command) {
   if (const auto* pin = std::get_if<AddPin>(&command)) return CheckLifetime(pin->lifetime);
   if (const auto* pin = std::get_if<RenewPin>(&command)) return CheckLifetime(pin->lifetime);
   if (const auto* move = std::get_if<MoveCursor>(&command)) return CheckCursorName(move->name);
+  if (const auto* made = std::get_if<CreateIndex>(&command)) return CheckDefinition(made->index);
+  if (const auto* drop = std::get_if<DropIndex>(&command)) return CheckName("an index", drop->name);
   if (const auto* configure = std::get_if<Configure>(&command)) {
     RETURN_IF_ERROR(Changed(Settings{}, *configure));
   }

@@ -174,8 +174,23 @@ struct MoveCursor {
   DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
 };
 
+// The leader gives the index its id. A leader of 0.4.0 could decode neither of these two.
+struct CreateIndex {
+  IndexDefinition index;
+  OptionalFields optional_fields;
+  NotAfter not_after;
+  DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
+};
+
+struct DropIndex {
+  std::string name;
+  OptionalFields optional_fields;
+  NotAfter not_after;
+  DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
+};
+
 using Command = std::variant<Commit, AddPin, RenewPin, RemovePin, Configure, CutNow, HandOver,
-                             RaiseFormat, MoveCursor>;
+                             RaiseFormat, MoveCursor, CreateIndex, DropIndex>;
 
 Deadline DeadlineOf(const Command& command);
 // Each has the command keep to this deadline, as well as to any that it has.

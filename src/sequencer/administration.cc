@@ -21,6 +21,36 @@ Administration::Outcome Administration::Run(const HandOver& command, ClusterTime
   return {.receipt = Receipt{now.ts, epoch_number_}, .successor = *std::move(successor)};
 }
 
+// Jobs go by the indexes of a cut, so each change asks for one. A copy of either changes nothing.
+Administration::Outcome Administration::Run(const CreateIndex& command, ClusterTime now) {
+  IndexDefinition index = command.index;
+  for (const Status& check : {RequireFormat4(state_.format, "an index"), CheckDefinition(index)}) {
+    if (!check.ok()) return {check.error()};
+  }
+  std::vector<IndexDefinition>& indexes = state_.indexes;
+  if (const auto named = std::ranges::find(indexes, index.name, &IndexDefinition::name);
+      named != indexes.end()) {
+    if (named->prefix == index.prefix && named->fields == index.fields) return {Receipt{now.ts}};
+    return {MakeError(ErrorCode::kInvalid,
+                      "index {} exists, with another prefix or other fields. INDEX DROP it first",
+                      Quoted(index.name))};
+  }
+  if (indexes.size() == kMaxIndexes) {
+    return {MakeError(ErrorCode::kInvalid,
+                      "the cluster already has {} indexes, which is the limit. INDEX DROP one",
+                      kMaxIndexes)};
+  }
+  index.id = static_cast<IndexId>(now.ts.value);
+  indexes.push_back(std::move(index));
+  return {.receipt = Receipt{now.ts}, .changes_state = true, .wants_cut = true};
+}
+
+Administration::Outcome Administration::Run(const DropIndex& command, ClusterTime now) {
+  const auto is_named = [&](const IndexDefinition& index) { return index.name == command.name; };
+  const bool dropped = std::erase_if(state_.indexes, is_named) > 0;
+  return {.receipt = Receipt{now.ts}, .changes_state = dropped, .wants_cut = dropped};
+}
+
 Administration::Outcome Administration::Run(const auto& command, ClusterTime now) {
   standstills_.DiscountUntil(now, state_);
   return {.receipt = Change(command, now), .changes_state = true};

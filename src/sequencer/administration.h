@@ -10,7 +10,7 @@
 
 namespace varve {
 
-// Decides the commands that are not commits: those of pins, cursors, settings, the format,
+// Decides the commands that are not commits: those of pins, cursors, indexes, settings, the format,
 // checkpoints and the lead. It does no I/O and reads no clock.
 class Administration {
  public:
@@ -39,6 +39,8 @@ class Administration {
   static Outcome Run(const Commit& commit, ClusterTime now);
   static Outcome Run(const CutNow& command, ClusterTime now);
   Outcome Run(const HandOver& command, ClusterTime now);
+  Outcome Run(const CreateIndex& command, ClusterTime now);
+  Outcome Run(const DropIndex& command, ClusterTime now);
   // For each command that has a Change.
   Outcome Run(const auto& command, ClusterTime now);
 

@@ -16,6 +16,7 @@ Counter failures("checkpoint_failures",
                  "Flushes, compactions and manifests that failed, and were tried again");
 
 constexpr Duration kPaceInterval = 100ms;
+constexpr Duration kBuildRetryPause = 2s;
 constexpr Duration kReadBackPatience = 1s;
 // After each delta that is read back, and again for each MiB of it.
 constexpr Duration kReadBackPause = 1s;
@@ -99,6 +100,7 @@ Task<> Checkpointer::Begin() {
   // Work from a copy: holding the View's own would count as a reader, and delay collection.
   const CheckpointPtr adopted = views_.Load()->checkpoint;
   base_ = std::make_shared<const Checkpoint>(adopted->storage(), adopted->manifest());
+  jobs_views_->Publish(views_.Load());
   options_.on_committed(base_);
   tasks_.Spawn(PaceLoop());
   tasks_.Spawn(FlushLoop());
@@ -107,29 +109,63 @@ Task<> Checkpointer::Begin() {
   tasks_.Spawn(ReadBackLoop());
 }
 
+void Checkpointer::Wake() {
+  jobs_views_->Publish(views_.Load());
+  changed_.Notify();
+}
+
 Task<> Checkpointer::FlushLoop() {
   for (Backoff backoff = RetryPauses();;) {
-    while (views_.Load()->generations.size() == 1 || MergesAreUrgent()) {
-      co_await changed_.Wait();
+    while (!FlushIsDue() && !BuildIsDue()) {
+      co_await (Now() < build_at_ ? changed_.Wait().OrAt(build_at_, {}) : changed_.Wait());
     }
-    ViewPtr view = views_.Load();
-    const std::shared_ptr<const Cut> cut = view->last_cut;
-    fill_bytes_per_second_ = FillBytesPerSecond(*view->generations.end()[-2], cut->time.ts);
-    Work flush = [cut,
-                  sealed = std::vector(view->generations.begin(), view->generations.end() - 1)](
-                     Job job) { return Flush(std::move(job), sealed, *cut); };
-    view.reset();
-    flushing_since_ = Now();
-    co_await options_.reserve->BeginJob(/*flush=*/true);
-    const Status done = co_await RunJob(*options_.flush, std::move(flush), cut);
-    flushing_since_.reset();
-    if (done.ok()) {
+    if (FlushIsDue()) {
+      if (const Status done = co_await FlushSealed(); !done.ok()) {
+        Report("a flush", done.error());
+        co_await backoff.Wait();
+        continue;
+      }
       backoff = RetryPauses();
-    } else {
-      Report("a flush", done.error());
-      co_await backoff.Wait();
+    }
+    if (!BuildIsDue()) continue;
+    if (const Status done = co_await TakeBuildStep(); !done.ok()) {
+      Report("building an index", done.error());
+      build_at_ = Now() + kBuildRetryPause;
     }
   }
+}
+
+bool Checkpointer::FlushIsDue() const {
+  return views_.Load()->generations.size() > 1 && !MergesAreUrgent();
+}
+
+Task<Status> Checkpointer::FlushSealed() {
+  ViewPtr view = views_.Load();
+  const std::shared_ptr<const Cut> cut = view->last_cut;
+  fill_bytes_per_second_ = FillBytesPerSecond(*view->generations.end()[-2], cut->time.ts);
+  Work flush = [cut, tools = index_tools(),
+                sealed = std::vector(view->generations.begin(), view->generations.end() - 1)](
+                   Job job) { return FlushWithEntries(tools, std::move(job), sealed, *cut); };
+  view.reset();
+  flushing_since_ = Now();
+  co_await options_.reserve->BeginJob(/*flush=*/true);
+  const Status done = co_await RunJob(*options_.flush, std::move(flush), cut);
+  flushing_since_.reset();
+  co_return done;
+}
+
+// Each step adds a run, so it waits for merges long before flushes would have to.
+bool Checkpointer::BuildIsDue() const {
+  return IndexToBuild(*base_) != nullptr && Now() >= build_at_ &&
+         options_.reserve->room() != Room::kShort &&
+         base_->manifest().tree.entry_runs.size() <= 3 * base_->storage().tuning.runs / 2;
+}
+
+Task<Status> Checkpointer::TakeBuildStep() {
+  co_await options_.reserve->BeginJob(/*flush=*/true);
+  // Like a flush, it adds a run on top of whatever compaction has made meanwhile.
+  co_return co_await RunJob(*options_.flush, std::bind_front(BuildIndexStep, index_tools()),
+                            std::make_shared<const Cut>(base_->manifest().cut));
 }
 
 Task<> Checkpointer::CompactLoop() {
@@ -252,7 +288,9 @@ Task<Status> Checkpointer::RunJob(Executor& executor, Work work, std::shared_ptr
   }
   open_tickets_.erase(ticket);
   if (edit.ok()) {
-    if (cut) blob_bytes_per_second_ = BlobBytesPerSecond(*edit, cut->time.ts - base_->cut_ts());
+    if (cut && cut->time.ts > base_->cut_ts()) {
+      blob_bytes_per_second_ = BlobBytesPerSecond(*edit, cut->time.ts - base_->cut_ts());
+    }
     TreeEdit committed = std::exchange(*edit, {.new_sample_keys = edit->new_sample_keys});
     co_await Commit(std::move(committed), cut);
     if (!cut) coming_ = nullptr;
@@ -332,7 +370,8 @@ Demand Checkpointer::MeasureDemand() const {
           .runs_share = static_cast<double>(tree.most_runs()) /
                         static_cast<double>(base_->storage().tuning.runs),
           .needs_room = options_.reserve->holds_writers(),
-          .awaited = base_->cut_ts() < options_.awaited_ts()};
+          .awaited = base_->cut_ts() < options_.awaited_ts(),
+          .building = IndexToBuild(*base_) != nullptr && Now() >= build_at_};
 }
 
 bool Checkpointer::BuildsOn(CheckpointRef delta) const {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/async.h"
+#include "compaction/index/index_jobs.h"
 #include "compaction/jobs.h"
 #include "compaction/range_plan.h"
 #include "compaction/setbacks.h"
@@ -45,13 +46,19 @@ class Checkpointer {
   ~Checkpointer();
 
   // Call after each cut and each pickup, and when the reserve changes.
-  void Wake() { changed_.Notify(); }
+  void Wake();
 
  private:
   using Work = std::function<Task<Result<TreeEdit>>(Job)>;
 
   Task<> Begin();
+  // Flushes and the steps of building indexes take turns.
   Task<> FlushLoop();
+  bool FlushIsDue() const;
+  Task<Status> FlushSealed();
+  bool BuildIsDue() const;
+  Task<Status> TakeBuildStep();
+  IndexTools index_tools() const { return {jobs_views_, options_.compressors}; }
   Task<> CompactLoop();
   // Whether merges go before flushes and all other chores. In a full store they do not, since they
   // free the least.
@@ -79,6 +86,8 @@ class Checkpointer {
   Demand MeasureDemand() const;
 
   const ViewCell& views_;
+  // The same, as of the last cut or pickup. Jobs may outlive the node, and so cannot use that.
+  const std::shared_ptr<ViewCell> jobs_views_ = std::make_shared<ViewCell>();
   Options options_;
   // Of its manifests. A new one starts a new chain.
   uint64_t nonce_ = Executor::Current().Random();
@@ -88,6 +97,7 @@ class Checkpointer {
   double fill_bytes_per_second_ = 0;
   double blob_bytes_per_second_ = 0;
   std::optional<Instant> flushing_since_;
+  Instant build_at_ = kLongAgo;  // No sooner, after a step has failed.
   Budget budget_{*options_.tuning};
   bool at_rest_ = true;  // Compaction has nothing to do.
   bool publishing_ = false;

@@ -12,8 +12,6 @@ namespace {
 
 using End = ChangePage::End;
 
-// A page that has changes is sent once it has taken this long.
-constexpr Duration kLongestPage = 1s;
 // A request that waits for a change makes sure this often that its node has not been cut off.
 constexpr Duration kProofInterval = 1s;
 

@@ -92,6 +92,16 @@ Task<Result<Digest>> Session::Hash(When when, KeyRange range) {
   co_return digest;
 }
 
+Task<Result<std::vector<IndexStatus>>> Session::Indexes() {
+  CO_ASSIGN_OR_RETURN(const ViewPtr view, co_await LatestView(arrival()));
+  std::vector<IndexStatus> indexes;
+  for (const IndexDefinition& index : view->state->indexes) {
+    const IndexProgress* progress = FindIndex(view->checkpoint->manifest().tree.indexes, index.id);
+    indexes.push_back({index, progress != nullptr && progress->ready()});
+  }
+  co_return indexes;
+}
+
 Task<Result<std::vector<PinStatus>>> Session::Pins() {
   CO_ASSIGN_OR_RETURN(const ViewPtr view, co_await LatestView(arrival()));
   const Timestamp now = view->EstimateTime(Now()).steady();

@@ -27,6 +27,11 @@ struct PinStatus {
   Duration left{};
 };
 
+struct IndexStatus {
+  IndexDefinition index;
+  bool ready = false;  // At this node.
+};
+
 // One client connection's requests, which take effect in the order of the calls. Writes and reads
 // may overlap: Submit and Begin return at once. Any other call needs reads() to be empty, must
 // finish before the next, and waits for the writes before it unless it reads at a given timestamp.
@@ -82,6 +87,7 @@ class Session {
   // As the function of that name, for the cluster's newest format.
   Task<Status> RequireFormat4(std::string_view feature);
   Task<Result<std::vector<PinStatus>>> Pins();
+  Task<Result<std::vector<IndexStatus>>> Indexes();
   Task<Result<Settings>> GetSettings();
 
   // Validates the command, and has the leader judge it. A caller that may answer its client

@@ -31,8 +31,9 @@ inline constexpr size_t kRowHeaderSizeBytes = 2;
 inline constexpr char kExpiryTag = 1;
 inline constexpr size_t kExpiryBytes = 8;
 
-// A timer's key is a row's key behind its expiry.
-inline constexpr size_t kMaxStoredKeyBytes = kMaxKeyBytes + kExpiryBytes;
+// A timer's key is a row's key behind its expiry, and an entry's is one behind this many bytes.
+inline constexpr size_t kEntryHeadBytes = 16;
+inline constexpr size_t kMaxStoredKeyBytes = kMaxKeyBytes + std::max(kExpiryBytes, kEntryHeadBytes);
 
 // An expiry of zero is "never".
 constexpr bool IsExpiredAt(Timestamp expires_ts, Timestamp ts) {

@@ -147,9 +147,9 @@ class Cloner {
     const Timestamp reached =
         std::max({LaterDate(from_), LaterDate(*to), birth() + Elapsed(read_at, Now())});
     const ClusterState& state = source_.state;
-    CO_RETURN_IF_ERROR(co_await WriteFirstRoot(store, identity_.id, state.settings, source_.at,
-                                               source_.at, std::move(tree_), reached,
-                                               std::move(rounds_), state.format, site_));
+    CO_RETURN_IF_ERROR(co_await WriteFirstRoot(
+        store, identity_.id, state.settings, source_.at, source_.at, std::move(tree_), reached,
+        std::move(rounds_), state.format, site_, {}, state.indexes));
     co_return report_;
   }
 

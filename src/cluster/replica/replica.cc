@@ -242,10 +242,11 @@ void Replica::ApplyBatch(Batch& batch, LogPosition end, Instant read_at) {
   NoteLateness(batch, end.epoch, read_at);
   const std::vector<RowView> rows = RowsOf(batch, Space::kRows);
   open_generation_->Add(Space::kRows, rows);
-  for (const Space space : kSpaces) {
+  for (const Space space : kLoggedSpaces) {
     if (space != Space::kRows) open_generation_->Add(space, RowsOf(batch, space));
   }
   gap_finder_.NoteRows(rows);
+  if (open_generation_->entries() != nullptr && !rows.empty()) indexer_.NoteRows();
   handlers_.on_stamp(batch.closed);
   view_.applied = batch.closed;
   view_.applied_by = read_at;
@@ -295,7 +296,10 @@ void Replica::Report(const Batch& batch) const {
 }
 
 void Replica::StartGeneration(std::shared_ptr<const Cut> cut) {
-  auto generation = ReleasedOn(*environment_.flush, std::make_shared<Generation>(cut->time.ts));
+  const std::vector<IndexDefinition>& indexes = cut->state.indexes;
+  auto entries = indexes.empty() ? nullptr : std::make_shared<IngestEntries>(indexes);
+  auto generation = ReleasedOn(*environment_.flush,
+                               std::make_shared<Generation>(cut->time.ts, std::move(entries)));
   open_generation_ = generation.get();
   view_.generations.push_back(std::move(generation));
   view_.last_cut = std::move(cut);

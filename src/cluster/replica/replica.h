@@ -12,6 +12,7 @@
 #include "cluster/replica/proofs.h"
 #include "flow/tuning.h"
 #include "layers/gap_finder.h"
+#include "layers/index/ingest_entries.h"
 #include "layers/view_cell.h"
 #include "log/batch.h"
 #include "log/tailer.h"
@@ -132,6 +133,7 @@ class Replica {
   Proofs proofs_;
   Tailer tailer_;
   GapFinder gap_finder_;
+  IngestIndexer indexer_{views_, *environment_.flush};
 
   CheckpointPtr prepared_;
   std::deque<std::pair<CheckpointId, std::weak_ptr<const Checkpoint>>> adopted_;

@@ -53,6 +53,10 @@ std::optional<Number> Number::Parse(std::string_view text) {
   return number;
 }
 
+std::string Number::Spelling() const {
+  return (sign_ < 0 ? "-." : ".") + digits_ + 'e' + std::to_string(exponent_);
+}
+
 std::strong_ordering Number::operator<=>(const Number& other) const {
   if (sign_ != other.sign_) return sign_ <=> other.sign_;
   const auto size =

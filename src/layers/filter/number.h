@@ -14,6 +14,9 @@ class Number {
   // Unset unless all of `text` is a JSON number with an exponent under a billion.
   static std::optional<Number> Parse(std::string_view text);
 
+  // The same for equal numbers, and for no others. The terms of indexes store its hash.
+  std::string Spelling() const;
+
   bool operator==(const Number&) const = default;
   std::strong_ordering operator<=>(const Number& other) const;
 

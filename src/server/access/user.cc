@@ -2,25 +2,9 @@
 
 #include <algorithm>
 
+#include "layers/course.h"
+
 namespace varve {
-namespace {
-
-// Whether no key that the bound admits sorts after all those with the prefix.
-bool EndsWithin(const Bound& upper, const std::string& prefix) {
-  if (upper.key < prefix || upper.key.starts_with(prefix)) return true;
-  // Or it is the first string after them, and is left out.
-  const size_t last = prefix.find_last_not_of('\xff');
-  return !upper.inclusive && last != std::string::npos &&
-         upper.key == prefix.substr(0, last) + static_cast<char>(prefix[last] + 1);
-}
-
-bool LiesWithin(const KeyRange& range, const std::string& prefix) {
-  if (range.prefix.starts_with(prefix)) return true;
-  return range.lower && range.lower->key >= prefix && range.upper &&
-         EndsWithin(*range.upper, prefix);
-}
-
-}  // namespace
 
 std::string_view NameOf(UserRole role) {
   switch (role) {

@@ -45,9 +45,10 @@ void Tell(Answer answer, const Result<Receipt>& verdict, Reply& reply) {
 const std::vector<const CommandSpec*>& AllCommands() {
   static const auto all = [] {
     std::vector<const CommandSpec*> specs;
-    for (const auto group : {ReadCommands(), WriteCommands(), AdminCommands(), FeedCommands(),
-                             PlainReadCommands(), PlainWriteCommands(), LifetimeCommands(),
-                             MultiCommands(), ConnectionCommands(), InspectionCommands()}) {
+    for (const auto group :
+         {ReadCommands(), WriteCommands(), AdminCommands(), FeedCommands(), IndexCommands(),
+          PlainReadCommands(), PlainWriteCommands(), LifetimeCommands(), MultiCommands(),
+          ConnectionCommands(), InspectionCommands()}) {
       for (const CommandSpec& spec : group) specs.push_back(&spec);
     }
     std::ranges::sort(specs, {}, &CommandSpec::name);

@@ -112,6 +112,7 @@ std::span<const CommandSpec> ReadCommands();
 std::span<const CommandSpec> WriteCommands();
 std::span<const CommandSpec> AdminCommands();
 std::span<const CommandSpec> FeedCommands();
+std::span<const CommandSpec> IndexCommands();
 std::span<const CommandSpec> PlainReadCommands();
 std::span<const CommandSpec> PlainWriteCommands();
 std::span<const CommandSpec> LifetimeCommands();

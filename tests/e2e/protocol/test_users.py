@@ -118,14 +118,14 @@ WITH_KEYS = """
 WITHOUT_KEYS = """
     AUTH; CLIENT ID; COMMAND; CONFIG GET *; DISCARD; ECHO x; EXEC; HELLO; INFO ALL; LOGIN; NODES;
     NOW; PIN LATEST 1; PING; PINS; READONLY; READWRITE; REPIN x 1; SELECT 0; TIME; UNPIN x;
-    OWNERS; UNWATCH; MULTI; RESET; QUIT
+    INDEX LIST; OWNERS; UNWATCH; MULTI; RESET; QUIT
 """
 FOR_ALL_KEYS = """
     SCAN 0; SCAN 0 MATCH app*; SCAN 0 MATCH */1; RANGE LATEST; RANGE LATEST FROM app/;
     RANGE LATEST WHERE a = 1; CHANGES -1s;
     RANGE LATEST TO app/9 REV; DIGEST LATEST; SLOWLOG GET; SCANPOSITION 1;
     DBSIZE; CHECKPOINT; STEPDOWN; UPGRADE 4;
-    CHANGES LATEST; CHANGES LATEST FROM app/
+    CHANGES LATEST; CHANGES LATEST FROM app/; INDEX CREATE i PREFIX app/ ON a; INDEX DROP i
 """
 
 
@@ -188,6 +188,17 @@ def test_exec_is_refused_if_a_right_went_after_the_commands_were_queued(node, lo
     change([node], app={"role": "read"})
     assert word(watcher("EXEC")) == "NOPERM"
     assert watcher("MGET", "app/1", "app/n", "shared/1") == [b"ours", None, None]
+
+
+def test_a_user_sees_only_the_indexes_that_could_serve_it(log_in):
+    boss, app, viewer = map(log_in, ["boss", "app", "viewer"])
+    for name, prefix in [("all", ""), ("own", "app/x"), ("other", "hidden/")]:
+        assert boss("INDEX", "CREATE", name, "PREFIX", prefix, "ON", "a") == "OK"
+    assert [name for name, *_ in app("INDEX", "LIST")] == [b"all", b"own"]
+    assert len(viewer("INDEX", "LIST")) == 3
+    assert word(viewer("INDEX", "DROP", "all")) == "NOPERM"
+    assert word(app("RANGE", "LATEST", "WHERE", "a", "=", 1)) == "NOPERM"
+    assert [boss("INDEX", "DROP", name) for name in ("all", "own", "other")] == 3 * ["OK"]
 
 
 def test_a_reader_moves_only_the_cursors_that_bear_its_name(log_in):

@@ -31,7 +31,7 @@ from .errors import (
     WrongPasswordError,
 )
 from .snapshot import Snapshot
-from .values import Change, Condition, Data, Digest, KeyRange, Node, Page, Pin, Row, When
+from .values import Change, Condition, Data, Digest, Index, KeyRange, Node, Page, Pin, Row, When
 
 __all__ = [
     "Change",
@@ -45,6 +45,7 @@ __all__ = [
     "ExecAbortError",
     "FullError",
     "FutureError",
+    "Index",
     "InvalidRequestError",
     "KeyChange",
     "KeyRange",

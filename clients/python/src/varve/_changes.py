@@ -21,7 +21,10 @@ _CHANGES = frozenset(
     | {"SETEX", "PSETEX", "GETEX", "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST"}
     | {"PIN", "REPIN", "UNPIN", "STEPDOWN", "UPGRADE"}
 )
-_CHANGING_SUBCOMMANDS = frozenset({("CONFIG", "SET"), ("CURSOR", "SET"), ("CURSOR", "DEL")})
+_CHANGING_SUBCOMMANDS = frozenset(
+    {("CONFIG", "SET"), ("CURSOR", "SET"), ("CURSOR", "DEL")}
+    | {("INDEX", "CREATE"), ("INDEX", "DROP")}
+)
 
 
 def subcommand(arguments: Sequence[Word]) -> str:

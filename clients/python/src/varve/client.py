@@ -22,6 +22,7 @@ from .values import (
     Data,
     Digest,
     Expiry,
+    Index,
     KeyRange,
     Node,
     Page,
@@ -190,6 +191,21 @@ class Client:
     def cursors(self) -> dict[str, int]:
         self._session.doubts.outwait()
         return {name.decode(): ts for name, ts in self._session.call("CURSOR", "LIST")}
+
+    def create_index(self, name: str, prefix: Data, field: str, *others: str) -> None:
+        """Speeds up scans within `prefix` that ask each field for one value, once it is ready."""
+        words = ("INDEX", "CREATE", name, "PREFIX", prefix, "ON", field, *others)
+        self._session.timed(lambda timed: timed.send(*words))
+
+    def drop_index(self, name: str) -> None:
+        self._session.timed(lambda timed: timed.send("INDEX", "DROP", name))
+
+    def indexes(self) -> list[Index]:
+        self._session.doubts.outwait()
+        return [
+            Index(name.decode(), prefix, [field.decode() for field in fields], state == b"ready")
+            for name, prefix, fields, state in self._session.call("INDEX", "LIST")
+        ]
 
     def put(
         self,

@@ -112,6 +112,13 @@ class Pin(NamedTuple):
     seconds_left: int
 
 
+class Index(NamedTuple):
+    name: str
+    prefix: bytes
+    fields: list[str]
+    ready: bool
+
+
 class Node(NamedTuple):
     name: str
     address: str

@@ -1,0 +1,48 @@
+# Indexes
+
+**Problem.** A lookup by customer scanned every row, which took 2.5 s in a trial, and one import left 10,600 entries of a hand-made index wrong. An index had to give the filtered scan's
+answer at every timestamp, find 50 rows among 40 million in under 2 ms, be built on those in under five minutes, leave writes 70% of their rate, and cost nothing where it is unused.
+
+## Where entries come from
+
+Only the chosen design was built, so the others have no figures.
+
+| Option | Verdict |
+| --- | --- |
+| The judge logs them, as a model-made design review proposed | Exact, but every indexed `PUT` needs evidence, the log grows by up to two entries for each index, and stale definitions must be refused. All of that falls on the thread that limits writes. A build must then race the writers through the log. |
+| A list of terms inside each table | It dies with its rows. But a lookup asks every one of some 700 tables, and each compaction fetches the large values again. |
+| Entries that are only added, and a rebuild once they have doubled | Writes need no old row. But `status = held` would find every row that ever was held, and deletes would never trigger the rebuild. |
+| Deletes of entries made when compaction drops a row | The old row comes free. But up to a fifth of the rows stay dead for long, and each part of a merge would have to sort. |
+| **The flush derives them from each row and the one before it** | Chosen. The judge, the log and the write pipeline do not know of indexes. A write that keeps its term costs no entry. |
+
+Since a lookup checks each row with the filter itself, an entry too many is harmless. That one fact removes several mechanisms:
+
+- A term is a 64-bit hash of the values, so entries have a fixed overhead and hold no value. `1`, `1.0` and `"1.0"` share one, though `=` tells the strings `"1"` and `"1.0"` apart.
+- Expiry needs nothing: the entry stays until the leader's delete, and the row says that it is over.
+- A lost or damaged value gets an entry that every lookup tries. So it stops no flush, and fails a lookup as it would fail a scan. Such an entry may outlast its row, until the index is dropped.
+
+## Rows in ingest
+
+| Option | Verdict |
+| --- | --- |
+| Parse them as the log is applied | Ten lines, but a microsecond or two for each row on the leader's busiest thread, and no way to wait for a large value |
+| Have the receiving node put terms in the row's header | It solves large values, but changes the write path and what a token's fingerprint covers. |
+| Let lookups parse what is new since the last one | Free for writers, but the first lookup after a quiet half minute parses 750,000 rows. |
+| **A background task follows each generation** | Chosen. A lookup tries the few rows that it has not reached, and all of a generation's keys if it is over 4,096 behind. |
+
+The price is that every node fetches each large value under an indexed prefix.
+
+## Building
+
+A build at one fixed timestamp would have to hold the horizon, put its tables beneath newer ones, and stop merges from dropping deletes meanwhile. Instead the tree records a key up to which the index
+is kept. Each step writes the next keys' entries as of the newest cut, and flushes keep up only the keys behind that mark. Steps and flushes take turns in one loop, so neither misses the other's work.
+The mark is in the checkpoint, so a new leader goes on from it, and a restored cluster starts from none. Entries are true only from the last step's cut on, which is why earlier reads scan.
+
+No message between nodes changed, so there is no new model.
+
+## Dead entries
+
+Merges by size never join a run of deletes with the one run of entries that it ends. So once deletes that the horizon has passed are a tenth of the entries, all runs from theirs down are merged.
+A table holds one index, so those of a dropped index go unread.
+
+Until then a lookup steps over its term's deletes. For a queue, in which every row passes through one value, that can be a tenth of the index. Skipping them with the tables' summaries was not tried.
