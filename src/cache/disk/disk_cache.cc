@@ -74,14 +74,17 @@ bool DiskCache::ReadResident(const Piece& unit, Span wanted, char* out) {
   return unwritten->view().copy(out, wanted.size, wanted.offset) == wanted.size;
 }
 
-Future<std::optional<Bytes>> DiskCache::Read(const Piece& unit, Span wanted, bool reward) {
-  using Answer = Future<std::optional<Bytes>>;
+std::optional<Bytes> DiskCache::ReadAtOnce(const Piece& unit, Span wanted, bool reward) {
   const std::optional<Bytes> unwritten = FindUnwritten(unit, reward);
-  if (!unwritten) return Answer::Ready(std::nullopt);
-  if (!unwritten->empty()) {
-    return Answer::Ready(Bytes::Copy(unwritten->view().substr(wanted.offset, wanted.size)));
+  if (!unwritten) return std::nullopt;
+  if (unwritten->empty()) return directory_.ReadIfResident(unit, wanted);
+  return Bytes::Copy(unwritten->view().substr(wanted.offset, wanted.size));
+}
+
+Future<std::optional<Bytes>> DiskCache::Read(const Piece& unit, Span wanted, bool reward) {
+  if (auto bytes = ReadAtOnce(unit, wanted, reward); bytes || !Contains(unit)) {
+    return Future<std::optional<Bytes>>::Ready(std::move(bytes));
   }
-  if (auto bytes = directory_.ReadIfResident(unit, wanted)) return Answer::Ready(std::move(bytes));
   waits.Add();
   const Promise<std::optional<Bytes>> promise;
   readers_.Post([this, unit, wanted, promise] {

@@ -24,6 +24,7 @@ class DiskCache : public UnitStore {
   bool Contains(const Piece& unit) const override;
   Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool reward) override;
   bool ReadResident(const Piece& unit, Span wanted, char* out) override;
+  std::optional<Bytes> ReadAtOnce(const Piece& unit, Span wanted, bool reward) override;
   bool Accepts(const Piece& unit) const override;
   void Add(const Piece& unit, Bytes bytes) override;
   Future<Done> Written() override;

@@ -64,12 +64,12 @@ class UnitGuard : public UnitStore {
   bool Contains(const Piece& unit) const override { return disk_->Contains(unit); }
 
   Future<std::optional<Bytes>> Read(const Piece& unit, Span wanted, bool reward) override {
-    if (reads_->late()) return Future<std::optional<Bytes>>::Ready(std::nullopt);
-    return Watched(reads_, disk_->Read(unit, wanted, reward));
+    if (!reads_->late()) return Watched(reads_, disk_->Read(unit, wanted, reward));
+    return Future<std::optional<Bytes>>::Ready(disk_->ReadAtOnce(unit, wanted, reward));
   }
 
   bool ReadResident(const Piece& unit, Span wanted, char* out) override {
-    return !reads_->late() && disk_->ReadResident(unit, wanted, out);
+    return disk_->ReadResident(unit, wanted, out);
   }
 
   bool Accepts(const Piece& unit) const override { return !late() && disk_->Accepts(unit); }

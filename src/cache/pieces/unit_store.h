@@ -29,6 +29,10 @@ class UnitStore {
   // Copies the bytes to `out` at once, if they are in memory, and counts as a use. They are
   // unchecked, so it is for pieces that have checksums of their own.
   virtual bool ReadResident(const Piece& unit, Span wanted, char* out) = 0;
+  // As Read, but empty if it would have to wait for the disk.
+  virtual std::optional<Bytes> ReadAtOnce(const Piece& /*unit*/, Span /*wanted*/, bool /*reward*/) {
+    return std::nullopt;
+  }
 
   // Whether Add would take the unit just now.
   virtual bool Accepts(const Piece& unit) const = 0;
