@@ -27,6 +27,8 @@ constexpr size_t kSmallBlobsForATiny = 20;
 // can, at least this many times the tables that it rewrites.
 constexpr uint64_t kStepsInARepack = 4;
 constexpr uint64_t kRepackedForTables = 8;
+// A step has time to fetch about this many blobs from a distant store.
+constexpr uint64_t kBlobsInAStep = 3000;
 
 using Blobs = std::vector<const BlobInfo*>;
 
@@ -104,14 +106,17 @@ void KeepWhatFewTablesPointTo(Blobs& candidates, size_t wanted, const DueTables&
   std::erase_if(candidates, [&](const BlobInfo* blob) { return due.BytesFor(blob) > tables; });
 }
 
+bool MayBeRepacked(const BlobInfo& blob, uint64_t under_size, const StorageTuning& tuning) {
+  return !blob.repacked && blob.size < under_size && IsSmallBlob(blob.size, tuning);
+}
+
 // If over `most` blobs are under `size`, chooses enough to leave three quarters of that, or a
 // pass's worth. Those with the least to copy go first. The young count as larger, since a value
 // that dies in a blob of its own is never copied.
 bool ChooseCheapestUnder(uint64_t size, size_t most, Blobs candidates, const Tree& tree,
                          const StorageTuning& tuning, Blobs& chosen) {
-  std::erase_if(candidates, [&](const BlobInfo* blob) {
-    return blob->repacked || blob->size >= size || !IsSmallBlob(blob->size, tuning);
-  });
+  std::erase_if(candidates,
+                [&](const BlobInfo* blob) { return !MayBeRepacked(*blob, size, tuning); });
   if (candidates.size() <= most) return false;
   const size_t wanted = candidates.size() - (most * 3 / 4);
   const DueTables due(tree);
@@ -205,6 +210,28 @@ void StartDraining(const std::vector<ObjectId>& blobs, const StorageTuning& tuni
       table.due |= table.blob_bytes > 0 && (any_large || table.newest_small_blob >= oldest);
     }
   }
+}
+
+uint64_t BytesOfSurplusBlobs(const Tree& tree, const StorageTuning& tuning) {
+  uint64_t count = 0;
+  uint64_t bytes = 0;
+  for (const BlobInfo& blob : tree.blobs) {
+    if (blob.draining || !MayBeRepacked(blob, kTinyBlobBytes, tuning)) continue;
+    ++count;
+    bytes += blob.live_bytes;
+  }
+  return count > tuning.small_blobs ? bytes / count * (count - tuning.small_blobs) : 0;
+}
+
+double MovingShare(const Run& run, const std::vector<BlobInfo>& draining,
+                   const StorageTuning& tuning) {
+  uint64_t moving = 0;
+  for (const BlobInfo& blob : draining) {
+    moving += std::max<uint64_t>(blob.live_bytes, tuning.step_bytes / kBlobsInAStep);
+  }
+  uint64_t pointed = 0;
+  for (const TableInfo& table : run.tables) pointed += table.due ? table.blob_bytes : 0;
+  return moving < pointed ? static_cast<double>(moving) / static_cast<double>(pointed) : 1;
 }
 
 }  // namespace varve

@@ -39,4 +39,12 @@ bool StopDrainingIfTooMuch(const StorageTuning& tuning, uint64_t most_bytes, Tre
 // Marks these blobs, and the tables that may point to any draining blob.
 void StartDraining(const std::vector<ObjectId>& blobs, const StorageTuning& tuning, Tree& tree);
 
+// What is live in the tiny blobs that are over their limit, and not yet draining.
+uint64_t BytesOfSurplusBlobs(const Tree& tree, const StorageTuning& tuning);
+
+// The most that is to move of the values that a run's due tables point to, as a share of their
+// bytes. A small value counts as more, since it takes a request of its own.
+double MovingShare(const Run& run, const std::vector<BlobInfo>& draining,
+                   const StorageTuning& tuning);
+
 }  // namespace varve

@@ -72,7 +72,10 @@ Task<Status> DropDeadEntries(const Checkpoint& base, Rewriter& rewriter, std::sp
 // Rewrites some of the due tables of one run, which may be part of a merge.
 Task<Status> Drain(const Checkpoint& base, Rewriter& rewriter, std::span<Run> from_due) {
   const std::span<Run> run = from_due.first(1);
-  const std::optional<Slice> slice = NextSlice(run, rewriter.tuning());
+  const double share = rewriter.job().room == Room::kAmple
+                           ? MovingShare(run.front(), rewriter.draining(), rewriter.tuning())
+                           : 1;
+  const std::optional<Slice> slice = NextSlice(run, rewriter.tuning(), share);
   if (!slice) co_return kOk;
   co_return co_await MergeSlice(base, rewriter, Space::kRows, run, from_due.subspan(1), *slice);
 }
@@ -124,7 +127,11 @@ uint64_t BytesToDrain(const Checkpoint& checkpoint, Room room) {
   for (const Run& run : tree.row_runs) {
     for (const TableInfo& table : run.tables) bytes += table.due ? table.size : 0;
   }
-  if (bytes > 0) return bytes + tree.blobs.totals().draining_live_bytes;
+  // The passes to come count too, or the claim would fall as each one ends, however many wait.
+  if (bytes > 0) {
+    return bytes + tree.blobs.totals().draining_live_bytes +
+           BytesOfSurplusBlobs(tree, checkpoint.storage().tuning);
+  }
   const ClusterState& state = checkpoint.manifest().cut.state;
   for (const ObjectId id : BlobsToDrain(tree, state, checkpoint.storage().tuning, room)) {
     bytes += tree.blobs.Find(id)->live_bytes;

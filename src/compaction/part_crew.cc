@@ -37,14 +37,15 @@ bool HasPointers(const Part& part) {
 // Writes pieces at once, each with a rewriter of its own.
 class Crew {
  public:
-  Crew(Rewriter& rewriter, OwnerList owners, size_t pieces)
+  Crew(Rewriter& rewriter, OwnerList owners, size_t pieces_with_pointers)
       : rewriter_(rewriter),
         job_(rewriter.job()),
         owners_(std::move(owners.ranges)),
         storage_(rewriter.uploader().storage()),
         idle_threads_(job_.part_threads) {
-    // The pieces share what a step may move of values.
-    storage_.tuning.step_bytes = (storage_.tuning.step_bytes / pieces) + 1;
+    // They share what a step may move of values.
+    storage_.tuning.step_bytes =
+        (storage_.tuning.step_bytes / std::max<size_t>(pieces_with_pointers, 1)) + 1;
     tasks_.Spawn(Steer());
   }
 
@@ -171,7 +172,8 @@ Task<Result<std::vector<Tables>>> WriteParts(Rewriter& rewriter, std::vector<Par
       pieces.emplace_back(part, std::move(piece));
     }
   }
-  Crew crew(rewriter, std::move(owners), pieces.size());
+  Crew crew(rewriter, std::move(owners),
+            std::ranges::count_if(pieces, HasPointers, &std::pair<size_t, Part>::second));
   std::vector<Future<Result<Tables>>> begun;
   begun.reserve(pieces.size());
   for (auto& [part, piece] : pieces) begun.push_back(crew.Begin(std::move(piece)));

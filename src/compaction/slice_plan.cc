@@ -1,6 +1,7 @@
 #include "compaction/slice_plan.h"
 
 #include <algorithm>
+#include <cmath>
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
@@ -55,7 +56,8 @@ void MoveLoneTables(std::span<Run> merge, const StorageTuning& tuning) {
   merge.back().tables = std::move(target);
 }
 
-std::optional<Slice> NextSlice(std::span<Run> merge, const StorageTuning& tuning) {
+std::optional<Slice> NextSlice(std::span<Run> merge, const StorageTuning& tuning,
+                               double moving_share) {
   const bool alone = merge.size() == 1;
   const auto wanted = [&](const Placed& placed) { return alone ? placed.due() : placed.upper; };
   std::vector<Placed> tables = Place(merge, tuning);
@@ -67,8 +69,11 @@ std::optional<Slice> NextSlice(std::span<Run> merge, const StorageTuning& tuning
   if (begin != tables.begin() && begin[-1].last_key() >= begin->first_key()) --begin;
   const auto counted = begin;
   if (begin != tables.begin() && begin[-1].small) --begin;
+  // Where tables end with their ranges, all of a young run's are small, and a drain must not take
+  // the rows along with the pointers.
   const auto end = std::find_if(first_wanted, tables.end(), [&](const Placed& placed) {
-    return !wanted(placed) && !placed.overlaps && !placed.small;
+    const bool joins = placed.small && (!alone || placed.blob_bytes > 0);
+    return !wanted(placed) && !placed.overlaps && !joins;
   });
 
   // Only tables that the step uses up count, so that it always gets somewhere. A due table may have
@@ -77,7 +82,8 @@ std::optional<Slice> NextSlice(std::span<Run> merge, const StorageTuning& tuning
   std::ranges::sort(counted, end, {}, &Placed::last_key);
   uint64_t bytes = 0;
   for (auto placed = counted; placed != end && bytes < tuning.step_bytes; ++placed) {
-    bytes += placed->size + (alone ? placed->blob_bytes : 0);
+    bytes += placed->size;
+    if (alone) bytes += std::llround(moving_share * static_cast<double>(placed->blob_bytes));
     slice.last_key = placed->last_key();
   }
   return slice;

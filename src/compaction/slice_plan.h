@@ -23,7 +23,9 @@ inline std::string KeyAfter(std::string_view key) { return std::string(key) + '\
 void MoveLoneTables(std::span<Run> merge, const StorageTuning& tuning);
 
 // The next keys of the upper runs or, given one run, of its due tables. Small neighbours are taken
-// in too. Unset if there is nothing left to do.
-std::optional<Slice> NextSlice(std::span<Run> merge, const StorageTuning& tuning);
+// in too. Unset if there is nothing left to do. The step is sized to move `moving_share` of the
+// values that due tables point to.
+std::optional<Slice> NextSlice(std::span<Run> merge, const StorageTuning& tuning,
+                               double moving_share = 1);
 
 }  // namespace varve

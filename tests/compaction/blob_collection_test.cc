@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "compaction/run_plan.h"
+#include "compaction/slice_plan.h"
 #include "table/blob_format.h"
 #include "tests/compaction/test_tree.h"
 
@@ -190,6 +192,49 @@ TEST(BlobCollection, StepEndsSoonThoughEachValueTakesARequestToASlowStore) {
   tree.Cycle();
   EXPECT_EQ(tree.tree().blobs.size(), 3);
   tree.ExpectBlobsCounted();
+}
+
+TEST(BlobCollection, OneStepTakesManyTablesOfPointersIfFewOfTheirValuesMove) {
+  TestTree tree({.table_bytes = 16 * kKiB,
+                 .blob_bytes = 40 * kValueBytes,
+                 .small_blobs = 100,
+                 .step_bytes = 1 * kMiB});
+  std::vector<uint64_t> keys;
+  for (uint64_t key = 0; key < 4800; ++key) {
+    if (key % 40 == 0) {
+      tree.Put(Key(key), tree.Noise(kValueBytes));
+    } else {
+      keys.push_back(key);
+    }
+    if (keys.size() == 39) PutTogether(tree, std::exchange(keys, {}));
+  }
+  ASSERT_TRUE(tree.Commit(tree.RunFlush()).ok());
+  ASSERT_GT(tree.Tables().size(), 3);
+  ASSERT_GT(tree.Tables().front().blob_bytes, 1 * kMiB);
+
+  ASSERT_TRUE(tree.Commit(tree.RunCompaction(Chore::kDrain)).ok());
+  EXPECT_GT(std::ranges::count(tree.tree().blobs, true, &BlobInfo::repacked), 0);
+  EXPECT_FALSE(AnyTableIsDue(tree.tree().row_runs));
+  tree.ExpectBlobsCounted();
+}
+
+TEST(BlobCollection, DrainLeavesSmallTablesOfRowsAlone) {
+  std::vector<varve::Run> runs(1);
+  runs[0].tables = {{.size = 1, .first_key = "a", .last_key = "b", .blob_bytes = 1, .due = true},
+                    {.size = 1, .first_key = "c", .last_key = "d", .blob_bytes = 1},
+                    {.size = 1, .first_key = "e", .last_key = "f"}};
+  EXPECT_EQ(NextSlice(runs, {}).value_or(Slice{}).last_key, "d");
+}
+
+TEST(BlobCollection, BacklogCountsTheSmallBlobsThatWaitForLaterPasses) {
+  constexpr uint64_t kBlobs = 1000;
+  TestTree tree(
+      {.blob_bytes = 10 * kValueBytes, .small_blobs = 100, .step_bytes = 10 * kValueBytes});
+  for (uint64_t key = 0; key < kBlobs; ++key) tree.Put(Key(key), tree.Noise(kValueBytes));
+  ASSERT_TRUE(tree.Commit(tree.RunFlush()).ok());
+  ASSERT_TRUE(tree.Commit(tree.RunCompaction(Chore::kDrain)).ok());
+  ASSERT_LT(tree.tree().blobs.Draining().size(), kBlobs / 10);
+  EXPECT_GT(BacklogOf(tree.checkpoint())[Chore::kDrain], kBlobs * kValueBytes * 3 / 4);
 }
 
 TEST(BlobCollection, LoadInBlobsOfAFewMiBIsNotCopiedAgain) {
