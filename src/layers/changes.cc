@@ -213,7 +213,9 @@ class Snapshot::ChangeValues {
   }
 
  private:
-  bool NeedsValue(const KeyChange& change) const { return change.value && !query_.keys_only; }
+  bool NeedsRow(const KeyChange& change) const {
+    return change.value && (!query_.keys_only || query_.with_expiries);
+  }
 
   Task<Status> SearchFrom(size_t first) {
     searches_.clear();
@@ -221,8 +223,7 @@ class Snapshot::ChangeValues {
     for (const KeyChange& change :
          std::span(changes_).subspan(first) | std::views::take(kChangesSideBySide)) {
       const View& view = snapshot_.view();
-      if (NeedsValue(change))
-        searches_.emplace_back(view, Space::kRows, change.key, change.version);
+      if (NeedsRow(change)) searches_.emplace_back(view, Space::kRows, change.key, change.version);
       if (query_.with_old)
         searches_.emplace_back(view, Space::kRows, change.key, change.version - 1us);
     }
@@ -241,21 +242,23 @@ class Snapshot::ChangeValues {
 
   Status Take(KeyChange& change) {
     RETURN_IF_ERROR(Count(change.key.size(), ReadBudget::kRowBytes));
-    if (NeedsValue(change)) {
+    if (NeedsRow(change)) {
       ASSIGN_OR_RETURN(std::optional<Version> row, std::move(searches_[taken_++].outcome()));
       if (!row || row->ts != change.version) return LostVersion(change);
+      if (query_.with_expiries) change.expires_ts = row->view().expires_ts();
       RETURN_IF_ERROR(TakeValue(*std::move(row), change.version, change.value.emplace()));
     }
     if (!query_.with_old) return kOk;
     ASSIGN_OR_RETURN(std::optional<Version> row, std::move(searches_[taken_++].outcome()));
     // A row that has expired still counts, since the feed has shown no delete of it.
     if (!row || row->kind == RowKind::kDelete) return kOk;
-    Bytes& old = change.old.emplace();
-    return query_.keys_only ? kOk : TakeValue(*std::move(row), change.version, old);
+    if (query_.with_expiries) change.old_expires_ts = row->view().expires_ts();
+    return TakeValue(*std::move(row), change.version, change.old.emplace());
   }
 
   // A large value is left for the end, when all are fetched side by side.
   Status TakeValue(Version row, Timestamp commit, Bytes& place) {
+    if (query_.keys_only) return kOk;
     if (!IsPointer(row.kind)) {
       const size_t start = row.view().body_offset();
       const size_t size = row.payload.size() - start;

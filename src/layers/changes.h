@@ -17,6 +17,7 @@ struct ChangeQuery {
   // Every value that is present is given as empty.
   bool keys_only = false;
   bool with_old = false;
+  bool with_expiries = false;
 };
 
 // Its bytes do not keep a View alive.
@@ -25,6 +26,9 @@ struct KeyChange {
   std::string key;
   std::optional<Bytes> value;  // Unset for a delete.
   std::optional<Bytes> old;    // What the key's change before this one left, if that was asked for.
+  // Of those two values, if that was asked for. Zero for never.
+  Timestamp expires_ts;
+  Timestamp old_expires_ts;
 };
 
 // Every change in a range after some timestamp and up to `ts`, by version and then by key.

@@ -34,9 +34,9 @@ Lines Follow(TestLayers& layers, const std::vector<ViewPtr>& views, Timestamp si
   Lines lines;
   for (size_t pages = 0;; ++pages) {
     const ChangePage page = *Changes(layers, views[pages % views.size()], since, query);
-    for (const auto& [version, key, value, old] : page.changes) {
-      EXPECT_TRUE(version > since && version <= page.ts);
-      lines.push_back(Line(version, key, ViewOf(value), ViewOf(old)));
+    for (const KeyChange& change : page.changes) {
+      EXPECT_TRUE(change.version > since && change.version <= page.ts);
+      lines.push_back(Line(change.version, change.key, ViewOf(change.value), ViewOf(change.old)));
     }
     since = page.ts;
     if (page.end == End::kPresent) return lines;

@@ -14,7 +14,7 @@ Pending<Result<ChangePage>> AskChanges(TestClient client, Timestamp since, Chang
 
 Rows Lines(const std::vector<KeyChange>& changes) {
   Rows lines;
-  for (const auto& [version, key, value, old] : changes) {
+  for (const auto& [version, key, value, old, expiry, old_expiry] : changes) {
     lines.push_back(fmt::format("{}={} after {}", key, value ? value->view() : kAbsent,
                                 old ? old->view() : kAbsent));
   }

@@ -39,6 +39,8 @@ Result<FeedRequest> ParseChanges(const Request& request) {
       feed.query.keys_only = true;
     } else if (arguments.Take("withold")) {
       feed.query.with_old = true;
+    } else if (arguments.Take("withexpires")) {
+      feed.query.with_expiries = true;
     } else if (arguments.Take("block")) {
       ASSIGN_OR_RETURN(feed.block, TakeBlock(arguments));
     } else {
@@ -68,13 +70,18 @@ Task<Status> RunChanges(Call call) {
   reply.Array(2);
   reply.Integer(page.ts);
   reply.Array(page.changes.size());
+  const size_t values = feed.query.with_old ? 2 : 1;
   for (TurnMeter turn; const KeyChange& change : page.changes) {
     const size_t size_before = reply.size();
-    reply.Array(feed.query.with_old ? 4 : 3);
+    reply.Array(2 + values + (feed.query.with_expiries ? values : 0));
     reply.Bulk(change.key);
     reply.BulkOrNil(change.value);
     reply.Integer(change.version);
     if (feed.query.with_old) reply.BulkOrNil(change.old);
+    if (feed.query.with_expiries) {
+      reply.Integer(change.expires_ts);
+      if (feed.query.with_old) reply.Integer(change.old_expires_ts);
+    }
     if (!turn.Spend(reply.size() - size_before)) continue;
     client.on_progress();
     co_await Yield();
