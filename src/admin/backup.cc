@@ -5,16 +5,14 @@
 #include "admin/backup_commit.h"
 #include "admin/backup_reserve.h"
 #include "admin/backup_room.h"
-#include "admin/backup_store.h"
+#include "admin/changes/replay.h"
+#include "admin/changes/segment_store.h"
 #include "admin/lineage.h"
 #include "admin/offline_tree.h"
 #include "base/limits.h"
-#include "base/quantities.h"
-#include "client/changes.h"
 #include "client/pin.h"
 #include "custody/owned_store.h"
 #include "layers/check_format.h"
-#include "store/date.h"
 #include "store/drives.h"
 
 namespace varve {
@@ -24,88 +22,37 @@ namespace {
 constexpr Duration kTrashPatience = 7min;
 constexpr Duration kTrashLookInterval = 15s;
 
-Task<Result<Settings>> FetchSettings(client::Client& client) {
-  CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call({"CONFIG", "GET", "*"}));
-  client::ReplyReader reader(reply.view());
-  std::map<std::string_view, std::string_view> values = {{kDeputiesSetting, "0"},
-                                                         {kDurabilitySetting, "store"}};
-  for (size_t left = reader.Array() / 2; left > 0; --left) {
-    const std::string_view name = reader.Text();
-    values[name] = reader.Text();
-  }
-  CO_RETURN_IF_ERROR(reader.Finish());
-  Settings settings;
-  for (const SettingSpec& spec : kSettingSpecs) {
-    if (!values.contains(spec.name)) continue;  // The node is of an earlier release.
-    CO_ASSIGN_OR_RETURN(settings.*spec.field, ParseDuration(values[spec.name]));
-  }
-  CO_ASSIGN_OR_RETURN(settings.deputies, ParseDeputies(values[kDeputiesSetting]));
-  CO_ASSIGN_OR_RETURN(settings.durability, ParseDurability(values[kDurabilitySetting]));
-  co_return settings;
-}
-
-// Fails if the cluster may hold what this release would leave out of a backup.
-Task<Result<FormatNumber>> FetchFormat(client::Client& client) {
-  CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
-  const auto format = static_cast<FormatNumber>(info.Integer("varve_format"));
-  CO_RETURN_IF_ERROR(CheckFormat(format));
-  co_return format;
-}
-
-// A restored cluster refuses a cursor's timestamp unless it is the backup's. Without its cursor, a
-// consumer would start afresh, and never learn that it had missed or seen too many changes.
-Task<Result<std::vector<FeedCursor>>> FetchCursors(client::Client& client, FormatNumber format) {
-  std::vector<FeedCursor> cursors;
-  if (!RequireFormat4(format, "a cursor").ok()) co_return cursors;
-  CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call({"CURSOR", "LIST"}));
-  CO_ASSIGN_OR_RETURN(auto places, client::ParseCursors(reply.view()));
-  for (auto& [name, ts] : places) cursors.push_back({std::move(name), ts});
-  co_return cursors;
-}
-
 struct Request {
   ClusterId source;
   Timestamp ts;
-  Settings settings;
   std::optional<size_t> keep;
-  // How far the cluster's clock is ahead of the date. A restore must skip that much more (G3).
-  Duration lead{};
-  FormatNumber format = 0;  // The cluster's.
-  std::vector<FeedCursor> cursors;
+  ClusterSetup setup;
+  // For a restored cluster that takes over: from when both it and the old one have a history.
+  std::optional<Timestamp> rivalled_from;
+  // If set, the changes since the last backup come from this trail and then from the cluster's
+  // feed. Otherwise a scan finds them.
+  std::optional<Trail> trail;
 };
 
 Manifest WithBackup(Manifest manifest, const Request& request) {
-  const auto& [source, ts, settings, keep, lead, format, cursors] = request;
-  manifest.cut.time = {ts, lead};
+  const Timestamp ts = request.ts;
+  const ClusterState& cluster = request.setup.state;
+  manifest.cut.time = {ts, request.setup.lead};
   ClusterState& state = manifest.cut.state;
-  state.settings = settings;
-  state.cursors = cursors;
+  state.settings = cluster.settings;
+  state.cursors = cluster.cursors;
   // No higher than it need be, so that the backup is still of use if an upgrade is undone.
-  state.format = std::max(state.format, format);
-  state.pins.push_back({.id = static_cast<int64_t>(source.value), .ts = ts});
-  return Keeping(std::move(manifest), keep.value_or(kBackupsKeptByDefault));
+  state.format = std::max(state.format, cluster.format);
+  state.pins.push_back({.id = static_cast<int64_t>(request.source.value), .ts = ts});
+  std::erase_if(state.lost_tails, [&](TimeSpan span) { return span.until <= state.horizon; });
+  if (request.rivalled_from && *request.rivalled_from < ts) {
+    state.lost_tails.push_back({*request.rivalled_from, ts});
+  }
+  return Keeping(std::move(manifest), request.keep.value_or(kBackupsKeptByDefault));
 }
 
 size_t CountOf(const Backups& backups) {
   return backups.checkpoint->manifest().cut.state.pins.size();
-}
-
-// Gives a new store a root before it has any backup, so that the loss of that backup's root cannot
-// look like an attempt that failed.
-Task<Result<Backups>> OpenBackups(Storage storage) {
-  CO_ASSIGN_OR_RETURN(Backups backups, co_await LoadAndVouch(storage));
-  if (!backups.latest.ok()) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "no backup was made, as it could replace one that is hidden: {}",
-                        backups.latest.error().message);
-  }
-  if (backups.root.number == 0) {
-    CO_RETURN_IF_ERROR(co_await WriteFirstRoot(*storage.store, storage.cluster, {}, {}, {}, {}));
-    CO_ASSIGN_OR_RETURN(backups, co_await LoadBackups(storage));
-  }
-  const Status whole = co_await CheckNothingIsLost(backups);
-  if (whole.ok()) co_return backups;
-  co_return co_await OvertakenOr(*backups.checkpoint, whole.error());
 }
 
 // How far an unfinished backup has come. Empty if the tree is.
@@ -137,18 +84,42 @@ Task<Result<bool>> CopyStage(ChangeCopier& copier, const Manifest& last, Stage s
   co_return co_await copier.CopyAllAfter(key, Now() + stage.length);
 }
 
-// Saves the manifest too, but writes no root.
-Task<Status> Upload(client::Client& client, const Checkpoint& last, Timestamp ticket, Stage stage,
-                    CopyTally& tally, Manifest& next) {
-  Manifest uploading = next;
-  uploading.closed_job_ticket = ticket;
+using Written = Result<std::shared_ptr<const Checkpoint>>;
+
+// Takes the pins from `next` if there is more to copy.
+Task<Written> ScanChanges(client::Client& client, const Checkpoint& last, Manifest uploading,
+                          Stage stage, CopyTally& tally, Manifest& next) {
   TreeWriter writer(last.storage(), std::move(uploading));
   ChangeCopier copier(client, stage.format, next.cut.time.ts, last, writer, tally);
   CO_ASSIGN_OR_RETURN(const bool finished, co_await CopyStage(copier, last.manifest(), stage));
   if (!finished) next.cut.state.pins.clear();
-  CO_ASSIGN_OR_RETURN(const auto written,
-                      co_await writer.Finish(/*compacts=*/!stage.in_little_room));
-  CO_ASSIGN_OR_RETURN(next.cut.leadership.epoch, co_await ReignMarkOf(client, next.cut.time.ts));
+  co_return co_await writer.Finish(/*compacts=*/!stage.in_little_room);
+}
+
+// Fails with kTooOld if the changes are not to be had.
+Task<Written> ReplayChanges(client::Client& client, const Checkpoint& last, Manifest uploading,
+                            Stage stage, CopyTally& tally, Trail trail) {
+  ChangeSource changes(last.storage(), std::move(trail), &client, last.cut_ts(),
+                       uploading.cut.time.ts);
+  Written written = co_await Replay(changes, last.storage(), std::move(uploading), tally,
+                                    {.compacts = !stage.in_little_room});
+  if (changes.met_damage()) co_return Error{ErrorCode::kTooOld, written.error().message};
+  co_return written;
+}
+
+// Saves the manifest too, but writes no root.
+Task<Status> Upload(client::Client& client, const Request& request, const Checkpoint& last,
+                    Timestamp ticket, Stage stage, CopyTally& tally, Manifest& next) {
+  Manifest uploading = next;
+  uploading.closed_job_ticket = ticket;
+  CO_ASSIGN_OR_RETURN(
+      const auto written,
+      co_await (request.trail ? ReplayChanges(client, last, uploading, stage, tally, *request.trail)
+                              : ScanChanges(client, last, uploading, stage, tally, next)));
+  CO_ASSIGN_OR_RETURN(next.cut.leadership.epoch, co_await ReignMarkOf(client, request.ts));
+  if (std::vector<Pin>& pins = next.cut.state.pins; !pins.empty()) {
+    pins.back().steady_expiry = {PointOf(request.ts, next.cut.leadership.epoch).leader};
+  }
   next.tree = written->manifest().tree;
   if (stage.in_little_room) co_return co_await SaveInLittleRoom(last, next);
   co_return co_await SaveUnlessOvertaken(last, next);
@@ -162,7 +133,7 @@ Task<Result<Backups>> Attempt(client::Client& client, Request request, Backups b
   const Timestamp ticket = DrawTicket(next);
   const CopyCounts earlier = tally.counts;
   co_await KeepReserve(last, ReserveFor::kRootsAndStep);
-  const Status uploaded = co_await Upload(client, last, ticket, stage, tally, next);
+  const Status uploaded = co_await Upload(client, request, last, ticket, stage, tally, next);
   if (uploaded.ok()) co_return co_await Commit(before, std::move(next));
   tally.counts = earlier;
   co_return co_await Abandon(last, ticket, uploaded.error());
@@ -254,56 +225,125 @@ Task<Result<Backups>> RunStage(client::Client& client, Request request, Backups 
       CountOf(before) > 1 && request.keep != 1U ? "keep fewer with --keep, " : "");
 }
 
+// Whether the trail, and after it the cluster's feed, have every change from the last backup to
+// `ts`. If so, `pin` keeps them. A release that left expiries out recorded no leader in its pin.
+Task<Result<bool>> HoldChanges(client::Client& client, const Request& request, const Manifest& last,
+                               const Trail& trail, client::Pin& pin) {
+  const std::vector<Pin>& pins = last.cut.state.pins;
+  if (pins.empty() || SourceOf(pins.back(), last) != request.source ||
+      !HasExpiry(request.setup.state.format)) {
+    co_return false;
+  }
+  const Point end = trail.empty() ? PointOf(pins.back()) : trail.back().until;
+  CO_ASSIGN_OR_RETURN(const Point own, co_await PointAt(client, end.ts));
+  if (end.leader == 0 || own != end) co_return false;
+  if (end.ts >= request.ts) co_return true;
+  const Result<Timestamp> pinned = co_await pin.Take(fmt::to_string(end.ts.value));
+  if (pinned.ok() || pinned.Is(ErrorCode::kTooOld)) co_return pinned.ok();
+  co_return pinned.error();
+}
+
+Task<Result<Backups>> RunStages(client::Client& client, const Request& request, Backups backups,
+                                Duration save_every, CopyTally& tally) {
+  for (Stage stage{.length = save_every, .format = request.setup.state.format};;
+       stage.is_first = false) {
+    CO_ASSIGN_OR_RETURN(backups, co_await RunStage(client, request, backups, stage, tally));
+    if (CountOf(backups) > 0) co_return backups;
+  }
+}
+
+Task<Result<ClusterSetup>> FetchSetupAndWarn(client::Client& client, const Store& store,
+                                             const std::string& follower_cursor, Timestamp ts) {
+  CO_ASSIGN_OR_RETURN(ClusterSetup setup, co_await FetchSetup(client, store));
+  if (setup.lead > 2 * kClockTolerance) {
+    spdlog::warn(
+        "the cluster's clock is {} ms ahead of this machine's or the backup store's, so a restored "
+        "cluster would start that far ahead. If a clock here is slow, set "
+        "it and back up again",
+        setup.lead / 1ms);
+  }
+  std::vector<FeedCursor>& cursors = setup.state.cursors;
+  const auto place = std::ranges::lower_bound(cursors, follower_cursor, {}, &FeedCursor::name);
+  if (!follower_cursor.empty() && (place == cursors.end() || place->name != follower_cursor)) {
+    if (cursors.size() == kMaxCursors) {
+      co_return Error{ErrorCode::kInvalid, "--follow needs a cursor, and all are in use"};
+    }
+    cursors.insert(place, {follower_cursor, ts});
+  }
+  co_return setup;
+}
+
 Task<Result<BackupReport>> BackupPinned(client::Client& client, Lineage lineage, Timestamp ts,
                                         Backups before, BackupOptions options) {
   const Checkpoint& last = *before.checkpoint;
+  const std::vector<Pin>& pins = last.manifest().cut.state.pins;
+  CO_ASSIGN_OR_RETURN(const std::vector<Segment> segments, co_await ListSegments(last));
+  const Trail trail = pins.empty() ? Trail() : TrailFrom(segments, PointOf(pins.back()));
   // Another cluster's clock may be behind the last backup, but that is not the cause to give.
-  const Status descends = co_await CheckLineage(client, lineage, last, options.not_a_copy,
+  const Status descends = co_await CheckLineage(client, lineage, last, trail, options.not_a_copy,
                                                 options.take_over == lineage.id);
-  const bool has_backups = !last.manifest().cut.state.pins.empty();
-  if (has_backups && ts <= last.cut_ts() && !descends.Is(ErrorCode::kInvalid)) {
+  if (!pins.empty() && ts <= last.cut_ts() && !descends.Is(ErrorCode::kInvalid)) {
     co_return MakeError(ErrorCode::kInvalid,
                         "timestamp {} is not after this store's last backup, which is at {}", ts,
                         last.cut_ts());
   }
   CO_RETURN_IF_ERROR(descends);
-  CO_ASSIGN_OR_RETURN(const Settings settings, co_await FetchSettings(client));
-  CO_ASSIGN_OR_RETURN(const FormatNumber format, co_await FetchFormat(client));
-  CO_ASSIGN_OR_RETURN(const auto cursors, co_await FetchCursors(client, format));
+  Request request{lineage.id, ts, options.keep};
+  CO_ASSIGN_OR_RETURN(request.setup, co_await FetchSetupAndWarn(client, *last.storage().store,
+                                                                options.follower_cursor, ts));
+  if (lineage.origin && !pins.empty() && SourceOf(pins.back(), last.manifest()) != lineage.id) {
+    request.rivalled_from = lineage.own_from;
+  }
   // The last backup may have been killed between its root and its sweep.
   CO_RETURN_IF_ERROR(co_await SweepIfUnrivalled(before));
-  CO_ASSIGN_OR_RETURN(const int64_t now, co_await client.CallForInteger({"NOW"}));
-  const Duration lead = Timestamp{now} - EarlierDate(*last.storage().store);
-  if (lead > 2 * kClockTolerance) {
-    spdlog::warn(
-        "the cluster's clock is {} ms ahead of this machine's or the backup store's, so a restored "
-        "cluster would start that far ahead. If a clock here is slow, set "
-        "it and back up again",
-        lead / 1ms);
-  }
-  const Request request{lineage.id, ts,     settings, options.keep, std::max(lead, Duration{}),
-                        format,     cursors};
-
   CO_ASSIGN_OR_RETURN(Backups backups, co_await ResumeOrStartOver(client, ts, before));
+
+  client::Pin changes_pin(client);
+  CO_ASSIGN_OR_RETURN(const bool has_changes,
+                      co_await HoldChanges(client, request, last.manifest(), trail, changes_pin));
+  if (has_changes) request.trail = trail;
   CopyTally tally;
-  for (Stage stage{.length = options.save_every, .format = format};; stage.is_first = false) {
-    CO_ASSIGN_OR_RETURN(backups, co_await RunStage(client, request, backups, stage, tally));
-    if (CountOf(backups) > 0) break;
+  Result<Backups> after = co_await RunStages(client, request, backups, options.save_every, tally);
+  if (changes_pin.held()) std::ignore = co_await changes_pin.Release();
+  if (has_changes && after.Is(ErrorCode::kTooOld)) {
+    spdlog::warn("this backup must scan every key, since {}", after.error().message);
+    request.trail.reset();
+    after = co_await RunStages(client, request, backups, options.save_every, tally);
   }
+  CO_ASSIGN_OR_RETURN(backups, std::move(after));
   if (!backups.unrivalled.ok()) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "the backup at {} is saved, but may not count if another ran at the same "
                         "time, since {}",
                         ts, backups.unrivalled.error().message);
   }
-  co_return BackupReport{ts, tally.counts};
+  if (const Status pruned = co_await PruneSegments(*backups.checkpoint); !pruned.ok()) {
+    spdlog::warn("some of the backup store's old changes stay for now: {}", pruned.error().message);
+  }
+  const std::vector<Pin>& kept = backups.checkpoint->manifest().cut.state.pins;
+  co_return BackupReport{PointOf(*std::ranges::find(kept, ts, &Pin::ts)), request.setup.lead,
+                         tally.counts, /*scanned=*/!request.trail};
 }
 
 }  // namespace
 
+Task<Result<Backups>> OpenBackups(Storage storage) {
+  CO_ASSIGN_OR_RETURN(Backups backups, co_await LoadAndVouch(storage));
+  if (!backups.latest.ok()) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "no backup was made, as it could replace one that is hidden: {}",
+                        backups.latest.error().message);
+  }
+  if (backups.root.number == 0) {
+    CO_RETURN_IF_ERROR(co_await WriteFirstRoot(*storage.store, storage.cluster, {}, {}, {}, {}));
+    CO_ASSIGN_OR_RETURN(backups, co_await LoadBackups(storage));
+  }
+  const Status whole = co_await CheckNothingIsLost(backups);
+  if (whole.ok()) co_return backups;
+  co_return co_await OvertakenOr(*backups.checkpoint, whole.error());
+}
+
 Task<Result<BackupReport>> Backup(client::Client& client, Store& store, BackupOptions options) {
-  CO_RETURN_IF_ERROR(co_await client.Discover());
-  client.FollowGuide();
   CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
   CO_ASSIGN_OR_RETURN(const Lineage lineage, ParseLineage(info));
   CO_ASSIGN_OR_RETURN(const ClusterId id, co_await ClaimBackupStore(store));

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "admin/backup_commit.h"
 #include "admin/backup_reserve.h"
 #include "admin/tree_verifier.h"
@@ -46,6 +48,24 @@ Task<Error> Abandon(const Checkpoint& last, Timestamp ticket, Error error) {
     std::ignore = co_await last.storage().store->Delete(*own);
   }
   co_return co_await OvertakenOr(last, std::move(error));
+}
+
+Task<Status> DeleteSpentUploads(const Checkpoint& unsaved) {
+  const Manifest& manifest = unsaved.manifest();
+  const Timestamp ticket = manifest.closed_job_ticket;
+  CO_ASSIGN_OR_RETURN(std::vector<std::string> names,
+                      co_await ListUploads(unsaved, ticket, ticket));
+  absl::flat_hash_set<std::string> used;
+  for (const Space space : kSpaces) {
+    for (const Run& run : manifest.tree.runs(space)) {
+      for (const TableInfo& table : run.tables)
+        used.insert(ObjectName(ObjectKind::kTable, table.id));
+    }
+  }
+  for (const BlobInfo& blob : manifest.tree.blobs)
+    used.insert(ObjectName(ObjectKind::kBlob, blob.id));
+  std::erase_if(names, [&](const std::string& name) { return used.contains(name); });
+  co_return names.empty() ? kOk : co_await unsaved.storage().store->Delete(std::move(names));
 }
 
 Task<Status> CheckSound(const Checkpoint& last) {

@@ -8,6 +8,9 @@ namespace varve {
 // Deletes the uploads of an attempt that failed before it saved its manifest, and gives the cause.
 Task<Error> Abandon(const Checkpoint& last, Timestamp ticket, Error error);
 
+// Deletes the uploads under a tree's own ticket that it has merged away. No root names it yet.
+Task<Status> DeleteSpentUploads(const Checkpoint& unsaved);
+
 // Deletes what killed backups have left. One of them may only be slow, so a root first makes sure
 // that it fails. That is why this waits until the store is full.
 Task<Result<Backups>> ClearLeftovers(Backups before);

@@ -203,35 +203,6 @@ Error NotTheHeir(Lineage lineage, const Checkpoint& backups, ClusterId source) {
       lineage.id.value, lineage.origin->ts, source.value, backups.cut_ts());
 }
 
-// The reigns that the cluster remembers, oldest first, from a node that has reached `ts`.
-Task<Result<std::vector<Reign>>> FetchReigns(client::Client& client, Timestamp ts) {
-  std::vector<Reign> reigns;
-  // The node in use may have changed since `ts` was read, to one that is behind.
-  for (const Instant deadline = Now() + kMaxLag; Now() < deadline; co_await Sleep(20ms)) {
-    CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
-    if (info.Integer("varve_applied_ts") < ts.value) continue;
-    const std::vector<std::string> words =
-        absl::StrSplit(info.Text("varve_reigns"), absl::ByAnyChar(" @"));
-    for (size_t i = 0; i + 1 < words.size(); i += 2) {
-      if (Reign reign; absl::SimpleHexAtoi(words[i], &reign.nonce) &&
-                       absl::SimpleAtoi(words[i + 1], &reign.after_ts.value)) {
-        reigns.push_back(reign);
-      }
-    }
-    break;
-  }
-  co_return reigns;
-}
-
-// Empty if `ts` is older than all of them.
-Epoch LeaderAt(const std::vector<Reign>& reigns, Timestamp ts) {
-  Epoch mark;
-  for (const Reign& reign : reigns) {
-    if (reign.after_ts < ts) mark = {ts.value, reign.nonce};
-  }
-  return mark;
-}
-
 Error MayBeACopy(Timestamp backup_ts) {
   return MakeError(
       ErrorCode::kInvalid,
@@ -290,7 +261,69 @@ Task<Status> CheckSamePast(client::Client& client, Lineage lineage, const Checkp
       ts);
 }
 
+// The saved changes are newer than the backup, so they tell of copies that it cannot.
+Task<Status> CheckSameTrail(client::Client& client, Lineage lineage, const Checkpoint& backups,
+                            const Trail& trail, bool not_a_copy) {
+  if (trail.empty()) co_return co_await CheckSamePast(client, lineage, backups, not_a_copy);
+  const Point end = trail.back().until;
+  CO_ASSIGN_OR_RETURN(const Point own, co_await PointAt(client, end.ts));
+  if (own == end) co_return kOk;
+  CO_RETURN_IF_ERROR(co_await CheckSamePast(client, lineage, backups, not_a_copy));
+  if (not_a_copy) co_return kOk;
+  co_return MakeError(
+      ErrorCode::kInvalid,
+      "the cluster does not show that it made the changes that are saved up to {}, so it may run "
+      "on a copy of the store that was backed up, or on an earlier state of it. Nothing was "
+      "changed. Back up to an empty store, or if it replaces the original, once with --not-a-copy",
+      end.ts);
+}
+
 }  // namespace
+
+Task<Result<std::vector<Reign>>> FetchReigns(client::Client& client, Timestamp ts) {
+  constexpr Duration kPause = 100ms;
+  std::vector<Reign> reigns;
+  // The node in use may have changed since `ts` was read, to one that is behind.
+  for (Duration waited{}; waited < kMaxLag; waited += kPause) {
+    CO_ASSIGN_OR_RETURN(const client::Info info, co_await client.StayWithCluster());
+    if (info.Integer("varve_applied_ts") < ts.value) {
+      // This leaves a node that is cut off, which would still answer INFO.
+      CO_RETURN_IF_ERROR(co_await client.CallForInteger({"NOW"}));
+      co_await Sleep(kPause);
+      continue;
+    }
+    const std::vector<std::string> words =
+        absl::StrSplit(info.Text("varve_reigns"), absl::ByAnyChar(" @"));
+    for (size_t i = 0; i + 1 < words.size(); i += 2) {
+      if (Reign reign; absl::SimpleHexAtoi(words[i], &reign.nonce) &&
+                       absl::SimpleAtoi(words[i + 1], &reign.after_ts.value)) {
+        reigns.push_back(reign);
+      }
+    }
+    break;
+  }
+  co_return reigns;
+}
+
+Epoch LeaderAt(const std::vector<Reign>& reigns, Timestamp ts) {
+  Epoch mark;
+  for (const Reign& reign : reigns) {
+    if (reign.after_ts < ts) mark = {ts.value, reign.nonce};
+  }
+  return mark;
+}
+
+Task<Result<Point>> PointAt(client::Client& client, Timestamp ts) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Reign> reigns, co_await FetchReigns(client, ts));
+  co_return PointOf(ts, LeaderAt(reigns, ts));
+}
+
+Task<Result<bool>> IsReadable(client::Client& client, Timestamp ts) {
+  const Result<Bytes> page =
+      co_await client.Call({"RANGE", fmt::to_string(ts.value), "FROM", "b", "BEFORE", "a"});
+  if (page.ok() || page.Is(ErrorCode::kTooOld)) co_return page.ok();
+  co_return page.error();
+}
 
 Task<Result<Epoch>> ReignMarkOf(client::Client& client, Timestamp ts) {
   CO_ASSIGN_OR_RETURN(const std::vector<Reign> reigns, co_await FetchReigns(client, ts));
@@ -309,17 +342,24 @@ Result<Lineage> ParseLineage(const client::Info& info) {
   }
   if (ClusterId from; absl::SimpleHexAtoi(info.Text("varve_restored_from"), &from.value)) {
     lineage.origin = {from, {info.Integer("varve_restored_ts")}};
+    lineage.own_from =
+        std::max(Timestamp{info.Integer("varve_restored_on_ts")}, lineage.origin->ts + 1us);
   }
   return lineage;
 }
 
 Task<Status> CheckLineage(client::Client& client, Lineage lineage, const Checkpoint& backups,
-                          bool not_a_copy, bool takes_over) {
+                          const Trail& trail, bool not_a_copy, bool takes_over) {
   if (backups.manifest().cut.state.pins.empty()) co_return kOk;
   const Pin& newest = backups.manifest().cut.state.pins.back();
   const std::optional<ClusterId> source = SourceOf(newest, backups.manifest());
-  if (source == lineage.id) co_return co_await CheckSamePast(client, lineage, backups, not_a_copy);
-  if (lineage.origin != Origin{backups.storage().cluster, newest.ts}) {
+  if (source == lineage.id) {
+    co_return co_await CheckSameTrail(client, lineage, backups, trail, not_a_copy);
+  }
+  const std::optional<Origin>& origin = lineage.origin;
+  const Timestamp reach = trail.empty() ? newest.ts : trail.back().until.ts;
+  if (!origin || origin->backup_store != backups.storage().cluster || origin->ts < newest.ts ||
+      origin->ts > reach) {
     // Rows settle nothing here, since a cluster shares them with the one that has replaced it.
     if (source) co_return NotTheHeir(lineage, backups, *source);
     CO_RETURN_IF_ERROR(co_await CheckUnnamedBackups(client, lineage, backups, not_a_copy));

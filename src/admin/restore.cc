@@ -2,13 +2,10 @@
 
 #include <algorithm>
 
-#include <absl/strings/match.h>
-#include <absl/strings/numbers.h>
-#include <absl/time/time.h>
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "admin/backup_store.h"
+#include "admin/changes/replay.h"
 #include "admin/claim.h"
 #include "admin/offline_tree.h"
 #include "admin/overlap.h"
@@ -36,7 +33,7 @@ constexpr size_t kCrumbsAtOnce = 40;
 struct Source {
   OfflineStorage storage;
   std::shared_ptr<const Checkpoint> checkpoint;
-  BackupList list;
+  RestorePoints points;
 };
 
 Task<Result<Source>> OpenSource(Store& store) {
@@ -49,29 +46,20 @@ Task<Result<Source>> OpenSource(Store& store) {
     co_return UnlessDrivesExplain(none, co_await drives.AwaitFreshReport());
   }
   CO_RETURN_IF_ERROR(id);
-  Source source{OfflineStorage(store, *id)};
-  CO_ASSIGN_OR_RETURN(const Backups backups, co_await LoadAndVouch(source.storage.get()));
-  source.checkpoint = backups.checkpoint;
-  for (const Pin& pin : source.checkpoint->manifest().cut.state.pins) {
-    source.list.timestamps.push_back(pin.ts);
+  OfflineStorage storage(store, *id);
+  CO_ASSIGN_OR_RETURN(const Backups backups, co_await LoadAndVouch(storage.get()));
+  if (backups.checkpoint->manifest().cut.state.pins.empty()) {
+    co_return UnlessDrivesExplain(none, backups.latest);
   }
-  if (source.list.timestamps.empty()) co_return UnlessDrivesExplain(none, backups.latest);
-  if (!backups.latest.ok()) {
-    source.list.complete = MakeError(
-        ErrorCode::kUnavailable,
-        "the store may have a later backup than the one that `--at {}` restores, since {}",
-        source.list.timestamps.back(), backups.latest.error().message);
-  }
-  co_return source;
+  CO_ASSIGN_OR_RETURN(RestorePoints points,
+                      co_await RestorePoints::Find(backups.checkpoint, backups.latest));
+  co_return Source{std::move(storage), backups.checkpoint, std::move(points)};
 }
 
-// `ts` is one of the source's timestamps.
-Origin OriginOf(const Source& source, Timestamp ts) {
-  const Manifest& manifest = source.checkpoint->manifest();
-  const Pin& backup = *std::ranges::find(manifest.cut.state.pins, ts, &Pin::ts);
+Origin OriginOf(const Source& source, const RestorePoint& point) {
   return {.backup_store = source.storage.get().cluster,
-          .ts = ts,
-          .source = SourceOf(backup, manifest).value_or(ClusterId{})};
+          .ts = point.ts,
+          .source = SourceOf(point.backup, source.checkpoint->manifest()).value_or(ClusterId{})};
 }
 
 // Rows whose large values are still to be fetched.
@@ -161,35 +149,33 @@ Task<Result<Copied>> CopyRows(std::shared_ptr<const Checkpoint> backups, Timesta
   }
 }
 
-// The backup that a timestamp or a date names. A date stands for the whole of its second.
-Result<Timestamp> Choose(const BackupList& list, const std::string& when) {
-  const std::vector<Timestamp>& kept = list.timestamps;
-  if (absl::EqualsIgnoreCase(when, "LATEST")) {
-    RETURN_IF_ERROR(list.complete);
-    return kept.back();
+Task<Result<Copied>> CountRows(const Checkpoint& restored, Timestamp ts) {
+  Copied counted;
+  for (const auto rows = NewStoredCursor(restored, ts, /*keys_only=*/true);; rows->NextKey()) {
+    if (rows->waiting()) CO_RETURN_IF_ERROR(co_await rows->Load());
+    if (rows->done()) co_return counted;
+    counted.rows += PresentAt(rows->row(), ts) ? 1 : 0;
+    counted.some_expire |= rows->row().expires_ts() != Timestamp{};
   }
-  TimeSpan span;
-  if (absl::Time date; absl::SimpleAtoi(when, &span.from.value)) {
-    span.until = std::min(span.from, kept.back()) + 1us;
-  } else if (absl::ParseTime(absl::RFC3339_full, when, &date, nullptr)) {
-    span.from = {absl::ToUnixMicros(date)};
-    span.until = std::min(span.from, kept.back()) + (absl::StrContains(when, '.') ? 1us : 1s);
-  } else {
-    return MakeError(ErrorCode::kInvalid,
-                     "--at is {}, not LATEST, or a timestamp or date that --list prints",
-                     Quoted(when));
+}
+
+// Writes the rows at `point`, and their timers.
+Task<Result<std::shared_ptr<const Checkpoint>>> WriteTree(const Source& source, RestorePoint point,
+                                                          Storage storage, Copied& copied) {
+  TreeWriter writer(storage, {.closed_job_ticket = point.ts});
+  CO_ASSIGN_OR_RETURN(copied, co_await CopyRows(source.checkpoint, point.backup.ts, writer));
+  CO_ASSIGN_OR_RETURN(auto restored, co_await writer.Finish());
+  if (point.ts > point.backup.ts) {
+    ChangeSource changes(source.storage.get(), std::move(point.trail), /*cluster=*/nullptr,
+                         point.backup.ts, point.ts);
+    Manifest manifest = restored->manifest();
+    manifest.cut.state.horizon = point.ts;
+    CopyTally tally{.progress{"restore", "changes", 0}};
+    CO_ASSIGN_OR_RETURN(restored, co_await Replay(changes, storage, std::move(manifest), tally));
+    CO_ASSIGN_OR_RETURN(copied, co_await CountRows(*restored, point.ts));
   }
-  std::vector<Timestamp> found;
-  std::ranges::copy_if(kept, std::back_inserter(found),
-                       [&](Timestamp ts) { return span.Contains(ts); });
-  if (found.size() == 1) return found.front();
-  if (found.empty()) {
-    const Error none = MakeError(ErrorCode::kInvalid, "there is no backup at {}; they are at {}",
-                                 when, fmt::join(kept, ", "));
-    return UnlessDrivesExplain(none, list.complete);
-  }
-  return MakeError(ErrorCode::kInvalid, "there are several backups at {}: give one of {}", when,
-                   fmt::join(found, ", "));
+  if (!copied.some_expire) co_return restored;
+  co_return co_await WithTimers(restored, point.ts);
 }
 
 Task<Status> CheckRoomToLead(Store& store) {
@@ -212,17 +198,19 @@ Task<Status> CheckRoomToLead(Store& store) {
 
 Task<Result<BackupList>> ListBackups(Store& backups) {
   CO_ASSIGN_OR_RETURN(const Source source, co_await OpenSource(backups));
-  co_return source.list;
+  co_return source.points.list();
 }
 
 Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Store& store,
                                     Identity identity, std::string url) {
   CO_ASSIGN_OR_RETURN(const Source source, co_await OpenSource(backups));
-  CO_ASSIGN_OR_RETURN(const Timestamp at, Choose(source.list, options.at));
+  CO_ASSIGN_OR_RETURN(const RestorePoint point, co_await source.points.Choose(options.at));
+  const Timestamp at = point.ts;
+  const ClusterSetup newest = co_await source.points.NewestSetup();
   // The trial writes, so it must not run in a store that holds something else.
   CO_RETURN_IF_ERROR(co_await CheckUnclaimed(store));
   CO_RETURN_IF_ERROR(co_await TryOutStore(store));
-  identity.origin = OriginOf(source, at);
+  identity.origin = OriginOf(source, point);
   CO_RETURN_IF_ERROR(
       co_await ClaimFor(Purpose::kCluster, identity.id, store, ClaimStore(store, identity)));
   CO_ASSIGN_OR_RETURN(const std::optional<Site> site, co_await FindSite(store, std::move(url)));
@@ -230,15 +218,11 @@ Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Stor
   CO_RETURN_IF_ERROR(co_await SaveOrigin(owned, identity.id, *identity.origin));
 
   const OfflineStorage storage(owned, identity.id);
-  TreeWriter writer(storage.get(), {.closed_job_ticket = at});
-  CO_ASSIGN_OR_RETURN(const Copied copied, co_await CopyRows(source.checkpoint, at, writer));
-  CO_ASSIGN_OR_RETURN(auto restored, co_await writer.Finish());
-  if (copied.some_expire) {
-    CO_ASSIGN_OR_RETURN(restored, co_await WithTimers(restored, at));
-  }
+  Copied copied;
+  CO_ASSIGN_OR_RETURN(const auto restored,
+                      co_await WriteTree(source, point, storage.get(), copied));
   CO_RETURN_IF_ERROR(co_await CheckRoomToLead(owned));
-  const Cut& newest = source.checkpoint->manifest().cut;
-  const Duration old_lead = options.backup_clock_was_slow ? 0s : newest.time.gained;
+  const Duration old_lead = options.backup_clock_was_slow ? 0s : newest.lead;
   // The clock of the cluster that was backed up may have come this far.
   const Timestamp reached = std::max(LaterDate(store), LaterDate(backups)) + old_lead;
   if (const Duration lead = reached - EarlierDate(store); lead > 2 * kClockTolerance) {

@@ -1,30 +1,23 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
+#include "admin/changes/restore_point.h"
 #include "base/task.h"
 #include "catalog/identity.h"
 
 namespace varve {
-
-struct BackupList {
-  std::vector<Timestamp> timestamps;
-  // Why the store may be hiding a later one.
-  Status complete = kOk;
-};
 
 struct RestoreReport {
   Timestamp ts;
   uint64_t rows = 0;
 };
 
-// The timestamps of the backups that a store keeps, oldest first. Fails with kInvalid if there are
-// none.
+// Fails with kInvalid if the store has no backup.
 Task<Result<BackupList>> ListBackups(Store& backups);
 
 struct RestoreOptions {
-  // Which backup: LATEST, a timestamp or a date.
+  // LATEST, a timestamp, a date or an age.
   std::string at = "LATEST";
   // The operator knows that the cluster only seemed ahead at its newest backup.
   bool backup_clock_was_slow = false;

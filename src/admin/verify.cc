@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/backup_store.h"
+#include "admin/changes/segment_verifier.h"
 #include "admin/offline_tree.h"
 #include "admin/tree_verifier.h"
 #include "base/envelope.h"
@@ -63,7 +64,7 @@ class Verifier {
     CO_ASSIGN_OR_RETURN(const std::optional<Cut> cut, co_await CheckCheckpoint(root->checkpoint));
     if (!cut) co_return kOk;
     if (!has_log) {
-      if (!cut->state.pins.empty()) co_return kOk;
+      if (!cut->state.pins.empty()) co_return co_await CheckSegments(storage_.get(), report_);
       co_return Error{ErrorCode::kInvalid, "the store holds no finished backup"};
     }
 

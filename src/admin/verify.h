@@ -23,6 +23,7 @@ struct VerifyReport {
   uint64_t tables = 0;
   uint64_t rows = 0;
   uint64_t large_values = 0;
+  uint64_t changes = 0;  // That a followed backup has saved.
 };
 
 // Reads and checks all that a node starting now, or a restore, could need: the identity, the roots,

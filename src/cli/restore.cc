@@ -1,10 +1,12 @@
 #include "admin/restore.h"
 
+#include <algorithm>
 #include <memory>
 
 #include <absl/time/time.h>
 
 #include "admin/offline_tree.h"
+#include "base/logging.h"
 #include "cli/options.h"
 #include "cli/store_wait.h"
 #include "cli/subcommands.h"
@@ -23,11 +25,19 @@ struct Options {
   bool list = false;
 };
 
+// Rounds down to the second.
+std::string DateText(Timestamp ts) {
+  return absl::FormatTime("%FT%TZ", absl::FromUnixMicros(ts.value), absl::UTCTimeZone());
+}
+
 Status List(Store& backups) {
   ASSIGN_OR_RETURN(const BackupList list, RunTask(ListBackups(backups)));
-  for (const Timestamp ts : list.timestamps) {
-    fmt::print("{} {}\n", ts,
-               absl::FormatTime("%FT%TZ", absl::FromUnixMicros(ts.value), absl::UTCTimeZone()));
+  for (const Timestamp ts : list.timestamps) fmt::print("{} {}\n", ts, DateText(ts));
+  for (const auto& [from, until, dated_until] : list.spans) {
+    fmt::print("{} {} to {} {}\n", from, DateText(from + 1s - 1us), until, DateText(dated_until));
+    const auto next = std::ranges::upper_bound(list.timestamps, until);
+    if (next == list.timestamps.end() || *next == until + 1us) continue;
+    PrintLine(stderr, fmt::format("The span between {} and {} cannot be restored.", until, *next));
   }
   return list.complete;
 }
@@ -55,12 +65,14 @@ Action DefineRestore(CLI::App& command) {
       ->required();
   AddStoreOption(command, options->store.url);
   command
-      .add_option("--at", options->restore.at, "LATEST, or a timestamp or date that --list prints")
+      .add_option("--at", options->restore.at,
+                  "LATEST, or a timestamp, date or -10m that --list covers")
       ->type_name("WHEN")
       ->capture_default_str();
   command.add_flag("--backup-clock-was-slow", options->restore.backup_clock_was_slow,
                    "The old cluster's clock was right, though its newest backup found it ahead");
-  command.add_flag("--list", options->list, "Only print the backups' timestamps");
+  command.add_flag("--list", options->list,
+                   "Only print the backups, and the spans that were followed");
   return [options]() -> Status {
     ASSIGN_OR_RETURN(const auto backups, OpenStore(options->from));
     return BlameSettings(*backups,

@@ -24,6 +24,7 @@ Action DefineVerify(CLI::App& command) {
     fmt::print("Checked {} roots, {} log records, {} tables of {} rows, and {} large values.\n",
                FormatCount(report.roots), FormatCount(report.records), FormatCount(report.tables),
                FormatCount(report.rows), FormatCount(report.large_values));
+    if (report.changes > 0) fmt::print("Checked {} saved changes.\n", FormatCount(report.changes));
     RETURN_IF_ERROR(report.outcome);
     if (report.damaged.empty()) return kOk;
     return MakeError(ErrorCode::kCorrupt, "damaged or missing objects: {}", report.damaged.size());

@@ -219,6 +219,8 @@ void AddNode(const Service& service, std::vector<InfoField>& fields) {
     varve.Add("varve_restored_from", fmt::format("{:016x}", origin->backup_store.value),
               "The id of the backup store that the cluster was restored from");
     varve.Add("varve_restored_ts", origin->ts.value, "The timestamp of that backup");
+    varve.Add("varve_restored_on_ts", view->state->restored_on.value,
+              "The timestamp from which this cluster's own history begins");
   }
   varve.Add("varve_name", node.self().name, "This node's name");
   varve.Add("varve_zone", node.self().zone, "This node's zone");

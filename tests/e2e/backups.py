@@ -2,7 +2,7 @@
 
 import re
 
-from harness import varve
+from harness import varve, wait_until
 
 
 def back_up(node, store, *options, check=True):
@@ -12,6 +12,15 @@ def back_up(node, store, *options, check=True):
 def take_over(node, store, *options, check=True):
     """The first backup of a restored cluster to the store that it came from."""
     return back_up(node, store, "--take-over", cluster_id(node), *options, check=check)
+
+
+def forget_history(node, until=None):
+    """Moves the horizon up to then, or to now. So the next backup has no feed, and must scan."""
+    until = until or node.call("NOW") + 1
+    retention = node.client().config_get("retention")["retention"]
+    node.call("CONFIG", "SET", "retention", "1s")
+    wait_until(lambda: node.call("CHECKPOINT") and node.info()["varve_horizon_ts"] >= until)
+    node.call("CONFIG", "SET", "retention", retention)
 
 
 def cluster_id(node):

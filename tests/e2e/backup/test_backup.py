@@ -9,7 +9,7 @@ import time
 
 import pytest
 import redis
-from backups import contents
+from backups import contents, forget_history
 from harness import STEADY_LEASE, varve, wait_until
 
 
@@ -84,7 +84,8 @@ def test_each_backup_under_load_restores_to_the_same_digest(start_cluster, new_s
         assert restored(backups, "--at", ts).digest() == digest
 
 
-def test_later_backup_copies_only_what_changed(steady_cluster, new_store, restored):
+@pytest.mark.parametrize("by", ["feed", "scan"])
+def test_later_backup_copies_only_what_changed(steady_cluster, new_store, restored, by):
     node, backups = steady_cluster.nodes[0], new_store()
     fill(node, 5000)
     assert back_up(steady_cluster, backups)[1:] == (5004, 0)
@@ -94,6 +95,8 @@ def test_later_backup_copies_only_what_changed(steady_cluster, new_store, restor
     for huge in range(5):
         node.call("PUT", f"row/00400{huge}", bytes(30 << 20))
     node.call("DEL", "row/000000", "row/002500", b"\xff\x005000")
+    if by == "scan":
+        forget_history(node)
     assert back_up(steady_cluster, backups)[1:] == (7, 3)
     assert restored(backups).digest() == node.digest()
 
@@ -192,8 +195,9 @@ def test_wrong_stores_are_refused(start_cluster, new_store):
     varve("verify", "--store", backups)
 
 
+@pytest.mark.parametrize("by", ["feed", "scan"])
 def test_later_backup_has_long_runs_of_deletes_among_its_changes(
-    steady_cluster, new_store, restored
+    steady_cluster, new_store, restored, by
 ):
     node, backups = steady_cluster.nodes[0], new_store()
     fill(node, 70_000)
@@ -201,5 +205,7 @@ def test_later_backup_has_long_runs_of_deletes_among_its_changes(
     for first in (*range(1000, 31_000, 1000), *range(40_000, 70_000, 1000)):
         node.call("DEL", *(f"row/{key:06}" for key in range(first, first + 1000)))
     node.call("MSET", "row/000999", "before", "row/025000", "among", "row/031000", "after")
+    if by == "scan":
+        forget_history(node)
     assert back_up(steady_cluster, backups)[1:] == (3, 59_999)
     assert restored(backups).digest() == node.digest()

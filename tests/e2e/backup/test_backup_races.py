@@ -8,7 +8,7 @@ import subprocess
 import uuid
 
 import pytest
-from backups import back_up
+from backups import back_up, forget_history
 from durability.test_lying_store import replaced  # noqa: F401
 from harness import PATIENCE, varve
 from minio_server import BUCKET, running_minio
@@ -165,6 +165,8 @@ def test_an_overtaken_backup_does_not_blame_the_store(serve, proxy, part):
         back_up_directly(proxy, node, "--keep", 1)
 
     back_up_a_change()
+    if part == "/tables/":
+        forget_history(node)
     with held(proxy, "GET", part, "backup", "--node", node.address, "--to", BACKUPS) as slow:
         for _ in range(4):
             back_up_a_change()
@@ -286,11 +288,14 @@ def test_a_killed_backups_leftovers_make_way(serve, small_disk):  # noqa: F811
     varve("verify", "--store", backups)
 
 
-def test_changes_are_fetched_in_pieces_that_fit_the_node(serve, tmp_path):
+@pytest.mark.parametrize("by", ["feed", "scan"])
+def test_changes_are_fetched_in_pieces_that_fit_the_node(serve, tmp_path, by):
     node, backups = serve(client_buffers="128MiB"), tmp_path / "backups"
     node.call("PUT", "first", "value")
     back_up(node, backups)
     node.client().mset({f"a/{key}": "small" for key in range(3000)})
     for key in range(400):
         node.call("PUT", f"b/{key}", bytes(900_000))
+    if by == "scan":
+        forget_history(node)
     assert "3,400 copied" in back_up(node, backups).stdout

@@ -1,12 +1,14 @@
 """CHANGES, CURSOR and `varve changes`, through stock clients and the Python client."""
 
 import base64
+import itertools
 import json
 import subprocess
 
 import pytest
 import redis
 import varve as client
+from backups import forget_history
 from harness import PATIENCE, fetch, varve, wait_until
 from previous_release import needs_previous, restart, start_previous
 from rig.nodes import BINARY
@@ -174,9 +176,15 @@ def test_after_a_restore_a_consumer_goes_on_exactly_or_is_told_that_it_cannot(
     assert node.client().config_get("cursor-retention") == {"cursor-retention": "48h"}
 
 
-@pytest.mark.parametrize("earlier", ["no backup", "a backup without it", "a backup with it"])
+@pytest.mark.parametrize(
+    ("earlier", "by"),
+    [
+        ("no backup", "scan"),
+        *itertools.product(["a backup without it", "a backup with it"], ["feed", "scan"]),
+    ],
+)
 def test_a_restored_feed_deletes_a_key_that_expired_just_before_the_backup(
-    lone, start_cluster, new_store, earlier
+    lone, start_cluster, new_store, earlier, by
 ):
     backups, store, value = new_store(), new_store(), b"v" * 9000
     before = lone.call("PUT", "a", "stays")
@@ -189,14 +197,40 @@ def test_a_restored_feed_deletes_a_key_that_expired_just_before_the_backup(
     if earlier != "no backup":
         at = written if earlier == "a backup with it" else before
         varve("backup", "--node", lone.address, "--to", backups, "--at", at)
+        if by == "scan":
+            lone.call("PIN", end, 600)
+            forget_history(lone, end)
     done = varve("backup", "--node", lone.address, "--to", backups, "--at", end)
-    assert "Backed up 2 rows" in done.stdout
+    assert ("Backed up 2 rows" if by == "scan" else "Backed up the rows") in done.stdout
     assert "Restored 2 rows" in varve("restore", "--from", backups, "--store", store).stdout
 
     node = start_cluster(nodes=1, store=store).nodes[0]
     assert node.call("DIGEST", end) == lone.call("DIGEST", end)
     [change] = wait_until(lambda: node.call("CHANGES", end, "WITHOLD")[1], "the delete")
     assert (change[0], change[1], change[3]) == (b"k", None, value)
+
+
+def test_changes_give_expiries(lone):
+    since, far = lone.call("NOW"), lone.call("NOW") + 10**10
+    versions = [
+        lone.call("PUT", "k", "v", "EXPIRES", far),
+        lone.call("COMMIT", "PERSIST", "k"),
+        lone.call("PUT", "k", bytes(9000), "EXPIRES", far + 1),
+        lone.call("DELETE", "k"),
+    ]
+    expiries = [far, 0, far + 1, 0]
+    for options in ([], ["KEYSONLY"]):
+        changes = lone.call("CHANGES", since, "WITHEXPIRES", *options)[1]
+        assert [tuple(change[2:]) for change in changes] == list(
+            zip(versions, expiries, strict=True)
+        )
+        changes = lone.call("CHANGES", since, "WITHEXPIRES", "WITHOLD", *options)[1]
+        assert [change[4:] for change in changes] == [
+            [far, 0],
+            [0, far],
+            [far + 1, 0],
+            [0, far + 1],
+        ]
 
 
 @needs_previous
