@@ -38,6 +38,7 @@ constexpr auto kSubcommands = std::to_array<Subcommand>({
     {"backup", DefineBackup, "Copy the state at one timestamp to another store"},
     {"restore", DefineRestore, "Make a new cluster in an empty store, from a backup"},
     {"clone", DefineClone, "Make a new cluster in an empty store, from another at any instant"},
+    {"revert", DefineRevert, "Undo the writes of a span of time, and spare later ones"},
     {"verify", DefineVerify, "Check a store offline, and name what is damaged"},
     {"takeover", DefineTakeover, "Declare that the leader and all its deputies are gone for good"},
     {"upgrade", DefineUpgrade, "Take over the store of a stopped cluster of 0.3.0 or earlier"},

@@ -26,6 +26,7 @@ Action DefineImport(CLI::App& command);
 Action DefineBackup(CLI::App& command);
 Action DefineRestore(CLI::App& command);
 Action DefineClone(CLI::App& command);
+Action DefineRevert(CLI::App& command);
 Action DefineVerify(CLI::App& command);
 Action DefineTakeover(CLI::App& command);
 Action DefineUpgrade(CLI::App& command);
