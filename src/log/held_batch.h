@@ -12,6 +12,12 @@ struct HeldBatch {
   Timestamp closed;
   Bytes encoded;
   OptionalFields optional_fields;
+  bool compressed = false;  // Only on its way to followers.
 };
+
+// The batch compressed, if that makes it much smaller.
+HeldBatch Compressed(HeldBatch batch);
+// Fails with kCorrupt.
+Result<HeldBatch> Expanded(HeldBatch batch);
 
 }  // namespace varve

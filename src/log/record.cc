@@ -157,19 +157,24 @@ std::string NameOf(ClusterId cluster, const Record& record) {
 }
 
 Record Compressed(Record record) {
-  const BatchPart part = std::get<BatchPart>(record.body);
+  if (std::optional<CompressedPart> part = Compressed(std::get<BatchPart>(record.body))) {
+    REACHED("log.record_compressed");
+    record.body = *std::move(part);
+  }
+  return record;
+}
+
+std::optional<CompressedPart> Compressed(const BatchPart& part) {
   const size_t size = part.bytes.size();
-  if (size < kLeastCompressedBytes || size > kMostCompressedBytes) return record;
+  if (size < kLeastCompressedBytes || size > kMostCompressedBytes) return std::nullopt;
   const size_t room = size * 7 / 8;
   size_t used = 0;
   const Bytes frame = Bytes::Fill(room, [&](char* out) {
     used = ZSTD_compressCCtx(ThreadContext<ZSTD_createCCtx, ZSTD_freeCCtx>(), out, room,
                              part.bytes.data(), size, kZstdLevel);
   });
-  if (ZSTD_isError(used) != 0) return record;
-  REACHED("log.record_compressed");
-  record.body = CompressedPart{{frame.Slice(0, used), part.last}};
-  return record;
+  if (ZSTD_isError(used) != 0) return std::nullopt;
+  return CompressedPart{{frame.Slice(0, used), part.last}};
 }
 
 std::optional<BatchPart> Expanded(const CompressedPart& compressed) {

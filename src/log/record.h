@@ -143,6 +143,8 @@ std::string NameOf(ClusterId cluster, const Record& record);
 
 // The record with its part compressed, if that makes it much smaller.
 Record Compressed(Record record);
+// Unset unless that makes it much smaller.
+std::optional<CompressedPart> Compressed(const BatchPart& part);
 // Unset unless the part holds a sound frame.
 std::optional<BatchPart> Expanded(const CompressedPart& compressed);
 

@@ -39,7 +39,8 @@ Status Feed::Take(const HeldBatch& batch) {
     dropped_ = true;
   } else {
     if (std::exchange(dropped_, false)) AskAgain();
-    RETURN_IF_ERROR(node_.replica.OfferHeld(batch));
+    ASSIGN_OR_RETURN(HeldBatch expanded, Expanded(batch));
+    RETURN_IF_ERROR(node_.replica.OfferHeld(std::move(expanded)));
   }
   node_.replica.tailer().NoteHeldBatch(batch.end.epoch);
   newest_held_ = std::max(newest_held_, batch.closed);

@@ -89,7 +89,9 @@ std::optional<Bytes> Downstream::AbridgedPush(const Record& record) {
 }
 
 void Downstream::Push(const HeldBatch& batch) {
-  held_.push_back({batch.end.slot, Encode(ToFollower(batch)), batch.closed});
+  const bool compresses = std::ssize(peers_) + 1 >= tuning_.compress_from_nodes;
+  const Bytes message = Encode(ToFollower(compresses ? Compressed(batch) : batch));
+  held_.push_back({batch.end.slot, message, batch.closed});
   held_bytes_ += held_.back().message.size();
   Broadcast(held_.back());
   Pace(held_.back().message.size());
