@@ -87,10 +87,12 @@ def cluster(
                     node.process.wait()
 
 
-def time_failovers(count: int, rounds: int, number: signal.Signals) -> None:
+def time_failovers(
+    count: int, rounds: int, number: signal.Signals, store: str | None = None
+) -> None:
     """From the signal to a follower's next write."""
     waits = []
-    with cluster(count) as nodes:
+    with cluster(count, store) as nodes:
         for turn in range(rounds):
             leader, follower = await_all(nodes)
             call = Connection(follower)
@@ -168,6 +170,9 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=10, help="of kill and pause")
     parser.add_argument("--seconds", type=float, default=180, help="of tail")
     parser.add_argument("--delay-ms", type=float, default=20, help="the store's median, in tail")
+    parser.add_argument(
+        "--far", action="store_true", help="kill or pause on a store of 25 ms, with a p99 of 100"
+    )
     options = parser.parse_args()
     if options.fault == "tail":
         tail = {"tail": 3, "stall_share": 0.01, "longest_stall_s": 3, "error_share": 0.01}
@@ -177,7 +182,11 @@ def main() -> None:
             time_starved_leader(options.nodes, period)
     else:
         number = signal.SIGKILL if options.fault == "kill" else signal.SIGSTOP
-        time_failovers(options.nodes, options.rounds, number)
+        with blob_server() if options.far else contextlib.nullcontext() as server:
+            if server:
+                os.environ.update(server.client_environment())
+                server.set(delay_ms=25, tail=4)
+            time_failovers(options.nodes, options.rounds, number, STORE if server else None)
 
 
 if __name__ == "__main__":

@@ -190,9 +190,10 @@ Task<bool> Candidate::AwaitBallot(Duration request) {
     }
     Instant next = std::min(election_.Asking(tail, given).deadline,
                             election_.ClaimingByBallot(tail, given).deadline);
-    if (Now() < election_.answers_due()) next = std::min(next, election_.answers_due());
-    if (next >= until) break;
-    co_await answered_.WaitUntil(next);
+    const bool awaits_answers = Now() < election_.answers_due();
+    if (awaits_answers) next = std::min(next, election_.answers_due());
+    if (next >= until && !awaits_answers) break;
+    co_await answered_.WaitUntil(std::min(next, until));
   }
   co_return false;
 }
