@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import json
 import os
+import re
 import statistics
 import subprocess
 import sys
@@ -38,7 +39,10 @@ def timed(name: str, *arguments: object) -> None:
     done = tool(*arguments)
     seconds = time.monotonic() - began
     report = done.stderr if arguments[0] == "revert" else done.stdout
-    print(f"{name}: {seconds:.2f} s. {report.splitlines()[-1][:110]}", flush=True)
+    counts = re.findall(
+        r"(?:[\d,]+ (?:rows|keys|saved changes|copied \(.*?\)))", report.splitlines()[-1]
+    )
+    print(f"{name}: {seconds:.2f} s, {', '.join(counts)}", flush=True)
 
 
 def saved_until(backups: str) -> int:
@@ -65,17 +69,20 @@ def follow(options: argparse.Namespace, nodes: list[LocalNode], backups: str) ->
         process = subprocess.Popen(follower, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
         assert process.stderr
         assert any(b"following the" in line for line in process.stderr)
+        # The cursor is never ahead of what is saved, and waits 1.5 s more for dates.
         lags: list[float] = []
         while bench.poll() is None:
-            lags.append(time.time() - saved_until(backups) / 1e6)
-            time.sleep(0.3)
-        print("the load:", json.loads(bench.communicate()[0])["verdict"])
-    process.terminate()
-    _, status, usage = os.wait4(process.pid, 0)
-    assert status == 0
+            [[cursor, ts]] = db.execute("CURSOR", "LIST")
+            lags.append(time.time() - ts / 1e6)
+            time.sleep(0.1)
+        assert "verdict" in json.loads(bench.communicate()[0])
+        process.terminate()
+        _, status, usage = os.wait4(process.pid, 0)
+        assert status == 0
+        db.execute("CURSOR", "DEL", cursor)
     print(
-        f"lag in s: first {lags[0]:.1f}, median {statistics.median(lags):.1f}, most "
-        f"{max(lags[20:], default=0):.1f} after 20 looks. Follower with its first backup: "
+        f"cursor's lag in s: median {statistics.median(lags):.1f}, most {max(lags):.1f}, most in "
+        f"the second half {max(lags[len(lags) // 2 :]):.1f}. Follower with its first backup: "
         f"{usage.ru_utime + usage.ru_stime:.1f} s of CPU, {usage.ru_maxrss >> 10} MiB"
     )
 
