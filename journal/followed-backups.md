@@ -52,4 +52,21 @@ No protocol between nodes changed, and the commit of a backup did not, so there 
 
 ## Figures
 
-`bench/follow_backup.py --rows 200000 --documents 1000 --seconds 20 --nodes 2`, once, on three cores of a crowded machine: the lag was 0.9 s at the median and 1.5 s at most, at 25,000 writes a second.
+`bench/follow_backup.py --rows 200000 --documents 1000 --seconds 30 --nodes 2`, with 25,000 of the main job's writes a second offered. The nodes, the load and the tools shared three cores of a
+machine whose load was about 100, and the data fitted the page cache. Each column is one run, so these are rough. Far is `--far`: `blob_server` with a delay of 30 ms and 90 MB/s a connection.
+Each restore's digest equalled the source's.
+
+| Seconds | Directory | Far |
+| --- | --- | --- |
+| Lag of the cursor, median | 2.4 | 7.3 |
+| The same, most | 3.3 | 11.2, and 7.7 in the run's second half |
+| The follower's CPU, with its first backup. It took 200 MiB. | 4.4 | 4.8 |
+| `restore` of the first backup, of 200,000 rows | 2.6 | 5.1 |
+| `restore` of the last instant, about 800,000 changes later | 9.3 | 15.1 |
+| `backup` from those saved changes | 4.9 | 13.7 |
+| `backup` of 170,000 changes from the feed | 1.5 | 15.6 |
+| `backup` of one change | 0.25 | 3.8 |
+| The same by a scan | 0.72 | 9.8 |
+
+The cursor waits 1.5 s for dates, so the changes are saved that much sooner. It starts as far behind as the first backup took. Segments are saved one at a time, so that a kill leaves no hole. That
+limits a follower to what one connection carries, which on S3 we estimate at twice the main job's changes. A quiet machine, millions of rows and a day's replay were not measured.

@@ -25,4 +25,12 @@ The keys of the span are held in memory. `--prefix` splits a span that has too m
 
 ## Figures
 
-In one run of `bench/follow_backup.py` on three cores of a crowded machine, 152,079 keys took 4.3 s.
+`bench/follow_backup.py`, on three cores of a crowded machine that the two nodes shared, with a directory store.
+
+| Seconds | Runs |
+| --- | --- |
+| One key | 0.06, 0.11, 0.06 |
+| 144,000, 152,000, 168,000 and 173,000 keys of the main job | 3.8, 4.3, 5.4, 6.1 |
+| The same, with `--dry-run` | 2.9, 3.3, 4.0, 4.8 |
+
+Millions of keys were not tried, and the memory in the manual is an estimate.
