@@ -153,12 +153,14 @@ def errors_have_causes(e: Evidence, v: Verdict) -> None:
             v.expect(needs_it and causes.without_store(e.timeline, request, writing), request)
 
 
-def _awaits_the_stores_clock(e: Evidence, read: Read) -> bool:
-    """A durable panel's log goes on while the store is stopped, but is dated no further."""
+def _awaits_the_stores_clock(e: Evidence, read: Read, applied: int) -> bool:
+    """A durable panel's log goes on while the store is stopped, but is dated no further. So it
+    counts as any other log does: from when the node has applied a batch from after the stop."""
     if e.settings.durability != "deputies" or not (read.dated and read.asked):
         return False
-    stops = e.timeline.in_force(["outage"], read.request.sent, read.request.received)
-    return any(stop.began < e.dates.time(read.asked) + SETTLING for stop in stops)
+    date = e.dates.time(read.asked)
+    stops = e.timeline.in_force(["outage"], date, date + SETTLING)
+    return any(e.dates.time(applied) < stop.at for stop in stops)
 
 
 @promise(nodes=3)
@@ -174,12 +176,12 @@ def past_reads_go_on(e: Evidence, v: Verdict) -> None:
         if read.when != "at" or read.name == "PIN" or not read.asked:
             continue
         needed = read.asked + (SETTLING * 10**6 if read.dated else 0)
-        if needed <= applied[e.timeline.life(request)].before(request.sent):
+        reached = applied[e.timeline.life(request)].before(request.sent)
+        if needed <= reached and not _awaits_the_stores_clock(e, read, reached):
             leaderless = any(
                 c.node == request.node and c.start < request.sent < c.end for c in cuts
             ) or any(0 < request.sent - death.start < e.settings.lease / 2 for death in deaths)
             refused = request.error in ("LAGGING", "NOLEADER", "FUTURE")
-            refused &= not (request.error == "LAGGING" and _awaits_the_stores_clock(e, read))
             v.expect(not refused, read, tested=leaderless and not request.error)
 
 
