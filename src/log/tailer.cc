@@ -163,6 +163,8 @@ Task<Result<Tailer::Found>> Tailer::Poll() {
       read_ahead_ = NextReadAhead(records, bytes, Elapsed(asked_at, Now()));
     }
     if (!found.ok() || *found != Found::kMore) co_return found;
+    // The rest lie beyond a seal, and may be locked.
+    if (next_.epoch != first.epoch) break;
     position.slot = position.slot + 1;
   }
   for (const Future<Done>& look : looks) co_await look;

@@ -43,6 +43,28 @@ TEST_P(HalfWrittenRecord, BeyondTheEndHoldsUpNoSecondCandidate) {
   EXPECT_EQ(cluster_.leader().Get("k"), "old");
 }
 
+TEST_P(HalfWrittenRecord, SeveralHoldUpNoNodeThatReadsAheadAfterTheFailover) {
+  TestNode& late = cluster_.follower(1);
+  late.Kill();
+  // Or it would start from a later cut.
+  const SimStore::Trap no_checkpoint(store_, {StoreOp::kCreate, "manifests/"}, Fate::kHold);
+  for (int i = 0; i < 4; ++i) old_.Put("k", "old");
+  const SimStore::Trap upload(store_, Creates("log/", old_), Fate::kHold);
+  WaitUntilCaught(cluster_, upload);
+  const LogPosition end = *ParseRecordName(upload.caught().front());
+  std::deque<SimStore::Trap> reads;
+  for (int64_t i = 0; i < 4; ++i) {
+    reads.emplace_back(store_, StoreFilter{StoreOp::kGet, RecordName({end.epoch, end.slot + i})},
+                       GetParam());
+  }
+  old_.Kill();
+  follower_.Put("k", "new");
+  const WorldTime began = cluster_.world().now();
+  late.Restart();
+  EXPECT_EQ(late.Get("k"), "new");
+  EXPECT_LT(cluster_.world().now() - began, 2s);
+}
+
 TEST_P(HalfWrittenRecord, IsNotConfusedWithOneThatWasAcknowledged) {
   old_.Isolate();
   SimStore::Trap reads(store_, {.op = StoreOp::kGet, .prefix = "log/"}, GetParam());
