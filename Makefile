@@ -34,8 +34,9 @@ ctest = ctest --test-dir build/$1 --parallel $(TEST_JOBS) --output-on-failure --
   --no-tests=error --timeout 1800
 SANITIZERS := asan tsan
 
-.PHONY: all demo quick soak test test-s3 audit audit-directory audit-s3 audit-deputies audit-checker models \
-  large-simulation steady-pipelines properties sweep sweep-deputies sweep-failing-minio \
+.PHONY: all demo quick soak test test-s3 audit audit-directory audit-s3 audit-deputies \
+  audit-durable audit-checker models \
+  large-simulation steady-pipelines properties sweep sweep-deputies sweep-durable sweep-failing-minio \
   planted-bugs sanitize fuzz lint previous-release deb wheel install clean
 .SECONDARY:
 # Only .ci/schedule.mk knows which targets can share the machine.
@@ -98,6 +99,9 @@ audit-s3: all packages-test
 audit-deputies: all packages-test
 	$(AUDIT) --store minio --deputies 2
 
+audit-durable: all packages-test
+	$(AUDIT) --store minio --deputies 2 --durability deputies
+
 # The checker's tests tamper with the record that the run leaves.
 audit-checker: audit-directory
 	$(PYTEST) -n $(CLUSTER_JOBS) --maxprocesses 8 tests/audit
@@ -110,7 +114,7 @@ SWEEP = build/check/sim/varve-sim --jobs $(TEST_JOBS) --first $(SEED) --count $(
 sweep: build-check
 	$(SWEEP)
 
-sweep-deputies sweep-failing-minio: sweep-%: build-check
+sweep-deputies sweep-durable sweep-failing-minio: sweep-%: build-check
 	$(SWEEP) --$*
 
 # The programs whose tests draw their cases with RapidCheck.

@@ -76,14 +76,13 @@ In one run of that script on a very busy machine, the store was stopped for 25 s
 
 ## Under faults
 
-The fault run kept all 28 promises in one run on a directory, with `--deputies 2 --durability deputies`: 23 faults, with a power cut of the store's disk among them.
+With `--deputies 2 --durability deputies`, the fault run kept all 28 promises in each of five runs: four on a directory, where a power cut of the store's disk is among the faults, and one on MinIO.
 
-The audit has not yet passed in this mode. Its one whole run, with five nodes on MinIO, shared an overloaded machine. It kept 97 promises, and found no lost write or wrong answer.
+The audit first failed in this mode, on MinIO. It never found a lost write or a wrong answer.
 
-| What failed | What is known |
+| What failed | Cause |
 | --- | --- |
-| A failover took 6 s, and 22 requests were refused in it | 3 s of that lay between the claim and the start. Not traced. |
-| 13 reads by date got `LAGGING` while the store was stopped | Their dates lay in the stall, which the log does not date until it is over. The checker takes a log that goes on to be dated. |
-| 3 dates were refused at about the time of a kill of all nodes and a cold start | Not traced. Dates in a recovered tail are refused by design. |
-| No backup was finished, so the run ended before its restore and `verify` | Not traced. A backup and restore of an empty cluster with the setting works. |
-| `RECENT` on a cut-off follower, and the causes of errors | The checker found the machine too busy to judge. |
+| No backup was finished | The recorder did not let a backup use a disk with no journal, unless the store was a directory too. The mode had no part in it. |
+| Reads by date got `LAGGING` while the store was stopped, or just after | The checker was wrong. It took a log that goes on to be dated, though the manual says that dates wait for the store. It now judges such a date once the node has applied a batch from after the stop, as it does in any other mode. |
+| Followers refused reads for 2 s after a failover | [They waited for locked records](bugs/read-ahead-waits-beyond-a-seal.md). |
+| In its very first run, on an overloaded machine, a failover took 6 s and three dates were refused | Not traced, and not seen again |

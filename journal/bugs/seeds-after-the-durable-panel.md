@@ -1,10 +1,10 @@
 # Fresh seeds that fail since the durable panel
 
-State: open
+State: mostly fixed. Three rare refusals are open.
 
 Cost: none yet
 
-**Found by** the simulator at 3543f30f: 53 of 80,000 fresh seeds. None lost a write. A seed replays only on that commit. None of these was traced.
+**Found by** the simulator at 3543f30f: 53 of 80,000 fresh seeds. None lost a write. A seed replays only on that commit.
 
 | Option | First seed of each 10,000 | Failed |
 | --- | --- | --- |
@@ -22,4 +22,20 @@ All but six of them ran `durability deputies`.
 | In a lasting partition, no node that most reach leads, or the lead keeps moving. All had a durable panel. | 19 | 54234827, and 837174143 with `--durable` |
 | Another refusal with no excuse | 6 | 394223932, 54233659, and 631415583 with `--failing-minio` |
 
-**Test.** None but the seeds.
+The nine examples were traced. The other seeds were not run again, since a change of schedule redraws them.
+
+| Seeds | Cause |
+| --- | --- |
+| 26266898 | [A joined line delayed ages](joined-line-delays-ages.md) |
+| 394219356 | [Nothing dates a recovered tail](recovered-tail-blames-the-clocks.md). That refusal stays, with another error. |
+| 394220009, 26268920 | [Joined lines renewed a doubt](joined-lines-renew-a-doubt.md) |
+| 54234827, 837174143 | [Held batches overflowed each new link](held-batches-overflow-a-new-link.md) |
+| 54233659 | [Deletes of expired keys took room in the queue](expired-keys-fill-the-queue.md) |
+
+These are open. Each was seen once, and none gave a wrong answer.
+
+| Seed | What happens |
+| --- | --- |
+| 394223932 | One candidate's claim replaces another's, and it then loses at the door. The other would claim again at once, but is killed, so the first waits a lease. The checker takes the claim that stands for the one that was awaited, and so does not see that the kill excuses the wait. |
+| 631415583, with `--failing-minio` | A scan follows reads that have used up their connection's patience, and is at once refused with "did not answer in time", though it awaits no fetch. It seems to be cut off on its way to the thread for scans. |
+| 774952806 at 6a8b6483, with `--durable` | With a backlog of 174 bytes and relays, a split of 46 ms comes just as a follower's client sends `CHECKPOINT`. The follower jumps to that checkpoint, and answers `UNKNOWN`. It had probably lost its relay, which the checker takes for no excuse. |
