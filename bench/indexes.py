@@ -50,7 +50,7 @@ def build(nodes: list[LocalNode], *fields: str) -> float:
     for field in fields:
         assert Connection(nodes[0])("INDEX", "CREATE", field, "PREFIX", "s/", "ON", field) == "OK"
     for call in map(Connection, nodes):
-        while any(state != "ready" for *_, state in call("INDEX", "LIST")):
+        while any(state != b"ready" for *_, state in call("INDEX", "LIST")):
             time.sleep(0.02)
     return time.monotonic() - began
 
@@ -68,7 +68,7 @@ def time_lookups(node: LocalNode, rows: int) -> None:
 
         def page(name: str) -> list[str]:
             words = ("RANGE", "LATEST", "PREFIX", "s/", "WHERE", "customer", "=", name)
-            return [key for key, _, _ in call(*words)[2]]
+            return [key.decode() for key, _, _ in call(*words)[2]]
 
         def python(name: str) -> list[str]:
             found = db.range(varve.KeyRange("s/"), where=[("customer", "=", name)])
