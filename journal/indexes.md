@@ -21,6 +21,12 @@ Since a lookup checks each row with the filter itself, an entry too many is harm
 - Expiry needs nothing: the entry stays until the leader's delete, and the row says that it is over.
 - A lost or damaged value gets an entry that every lookup tries. So it stops no flush, and fails a lookup as it would fail a scan. Such an entry may outlast its row, until the index is dropped.
 
+At first a flush believed a miss after four tries, and 2 of 300 fresh seeds on a failing MinIO ended with an entry too many. A table can be collected under a job's View, and a store can hide one for a while.
+Now the job tries again with the newest View for five minutes, or for 10 s once ingest is large, and after one such wait that leader waits no more. The first form of this wait never ended: a leader that shows no progress for 20 s hands over.
+
+A flush first sorted its entries in a B-tree, on the flush's own thread, where a profile of overwrites put 9% of the three nodes' CPU, and 2.5% more in following its links. They now go to 256 buckets
+that are sorted one at a time, on another thread beside the flush of the rows.
+
 ## Rows in ingest
 
 | Option | Verdict |

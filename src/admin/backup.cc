@@ -41,6 +41,7 @@ Manifest WithBackup(Manifest manifest, const Request& request) {
   ClusterState& state = manifest.cut.state;
   state.settings = cluster.settings;
   state.cursors = cluster.cursors;
+  state.indexes = cluster.indexes;
   // No higher than it need be, so that the backup is still of use if an upgrade is undone.
   state.format = std::max(state.format, cluster.format);
   state.pins.push_back({.id = static_cast<int64_t>(request.source.value), .ts = ts});

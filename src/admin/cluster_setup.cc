@@ -49,6 +49,25 @@ Task<Result<std::vector<FeedCursor>>> FetchCursors(client::Client& client, Forma
   co_return cursors;
 }
 
+// A backup holds no entries. A restored cluster builds them again.
+Task<Result<std::vector<IndexDefinition>>> FetchIndexes(client::Client& client,
+                                                        FormatNumber format) {
+  std::vector<IndexDefinition> indexes;
+  if (!RequireFormat4(format, "an index").ok()) co_return indexes;
+  CO_ASSIGN_OR_RETURN(const Bytes reply, co_await client.Call({"INDEX", "LIST"}));
+  client::ReplyReader reader(reply.view());
+  indexes.resize(reader.Array());
+  for (IndexId id = 0; IndexDefinition & index : indexes) {
+    reader.ExpectArray(4);
+    index = {++id, std::string(reader.Text()), std::string(reader.Text())};
+    index.fields.resize(reader.Array());
+    for (std::string& field : index.fields) field = reader.Text();
+    reader.Text();  // Its state.
+  }
+  CO_RETURN_IF_ERROR(reader.Finish());
+  co_return indexes;
+}
+
 }  // namespace
 
 Task<Result<ClusterSetup>> FetchSetup(client::Client& client, const Store& backups) {
@@ -57,6 +76,7 @@ Task<Result<ClusterSetup>> FetchSetup(client::Client& client, const Store& backu
   CO_ASSIGN_OR_RETURN(state.settings, co_await FetchSettings(client));
   CO_ASSIGN_OR_RETURN(state.format, co_await FetchFormat(client));
   CO_ASSIGN_OR_RETURN(state.cursors, co_await FetchCursors(client, state.format));
+  CO_ASSIGN_OR_RETURN(state.indexes, co_await FetchIndexes(client, state.format));
   CO_ASSIGN_OR_RETURN(const int64_t now, co_await client.CallForInteger({"NOW"}));
   setup.lead = std::max(Timestamp{now} - EarlierDate(backups), Duration{});
   co_return setup;

@@ -235,9 +235,9 @@ Task<Result<RestoreReport>> Restore(Store& backups, RestoreOptions options, Stor
                                    : "");
   }
   CO_ASSIGN_OR_RETURN(std::vector<Round> rounds, co_await MakeFirstRounds(owned, identity.id));
-  CO_RETURN_IF_ERROR(co_await WriteFirstRoot(owned, identity.id, newest.state.settings, at, at,
-                                             restored->manifest().tree, reached, std::move(rounds),
-                                             newest.state.format, site, newest.state.cursors));
+  CO_RETURN_IF_ERROR(co_await WriteFirstRoot(
+      owned, identity.id, newest.state.settings, at, at, restored->manifest().tree, reached,
+      std::move(rounds), newest.state.format, site, newest.state.cursors, newest.state.indexes));
   co_return RestoreReport{at, copied.rows};
 }
 

@@ -58,7 +58,7 @@ class Checkpointer {
   Task<Status> FlushSealed();
   bool BuildIsDue() const;
   Task<Status> TakeBuildStep();
-  IndexTools index_tools() const { return {jobs_views_, options_.compressors}; }
+  IndexTools index_tools() const { return {jobs_views_, options_.compressors, accepts_losses_}; }
   Task<> CompactLoop();
   // Whether merges go before flushes and all other chores. In a full store they do not, since they
   // free the least.
@@ -98,6 +98,7 @@ class Checkpointer {
   double blob_bytes_per_second_ = 0;
   std::optional<Instant> flushing_since_;
   Instant build_at_ = kLongAgo;  // No sooner, after a step has failed.
+  std::shared_ptr<std::atomic<bool>> accepts_losses_ = std::make_shared<std::atomic<bool>>(false);
   Budget budget_{*options_.tuning};
   bool at_rest_ = true;  // Compaction has nothing to do.
   bool publishing_ = false;

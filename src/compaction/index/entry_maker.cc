@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <ranges>
 
+#include <spdlog/spdlog.h>
+
 #include "base/async.h"
 #include "base/hooks.h"
+#include "layers/arena.h"
 #include "layers/index/terms.h"
 #include "layers/searches.h"
 
@@ -12,9 +15,15 @@ namespace varve {
 namespace {
 
 constexpr uint64_t kSliceBytes = 1 * kMiB;
+constexpr size_t kBucketsInIndex = 256;
 constexpr size_t kSlicesInFlight = 8;
 // In each of those.
 constexpr size_t kSearchesInFlight = 64;
+// How long a row that seems lost holds checkpoints up. It must not stop writes, so that is less
+// once ingest has grown large.
+constexpr Duration kLossPatience = 5min;
+constexpr Duration kPressedLossPatience = 10s;
+constexpr size_t kPressingIngestBytes = 128 * kMiB;
 
 std::string_view Copy(Arena& arena, std::string_view bytes) {
   auto* copy = reinterpret_cast<char*>(arena.Allocate(bytes.size()));
@@ -89,6 +98,7 @@ struct EntryMaker::Plan {
   std::vector<IndexProgress> progress;
   Before before;
   Timestamp base_ts;
+  std::shared_ptr<const std::atomic<bool>> cancelled;
 };
 
 // All the rows of some keys.
@@ -101,47 +111,51 @@ struct EntryMaker::Slice {
 
 class EntryMaker::Cursor final : public RowCursor {
  public:
-  explicit Cursor(const absl::btree_map<Head, Chain>& chains)
-      : chain_(chains.begin()), end_(chains.end()) {
-    EnterChain();
-  }
-
-  void SkipTo(Timestamp ts) override {
-    const std::string_view row_key = entry_->row_key;
-    do {
-      entry_ = entry_->next;
-    } while (entry_ != nullptr && entry_->ts > ts && entry_->row_key == row_key);
-    if (entry_ != nullptr) return Land();
-    ++chain_;
-    EnterChain();
-  }
-
- private:
-  void EnterChain() {
-    state_ = chain_ == end_ ? State::kDone : State::kOnRow;
-    if (done()) return;
-    key_ = EntryKey(chain_->first.first, chain_->first.second);
-    entry_ = chain_->second.first;
+  Cursor(std::shared_ptr<const Plan> plan, std::vector<Bucket> buckets)
+      : plan_(std::move(plan)), buckets_(std::move(buckets)) {
     Land();
   }
 
-  void Land() {
-    key_.resize(kEntryHeadBytes);
-    row_ = {key_.append(entry_->row_key), entry_->ts, entry_->kind};
+  void SkipTo(Timestamp ts) override {
+    passed_key_.swap(key_);
+    do {
+      ++item_;
+      Land();
+    } while (!done() && row_.ts > ts && row_.key == passed_key_);
   }
 
-  absl::btree_map<Head, Chain>::const_iterator chain_;
-  const absl::btree_map<Head, Chain>::const_iterator end_;
-  const Entry* entry_ = nullptr;
+ private:
+  void Land() {
+    for (; bucket_ < buckets_.size() && item_ == buckets_[bucket_].items.size(); item_ = 0) {
+      buckets_[bucket_++] = {};
+    }
+    state_ = bucket_ == buckets_.size() ? State::kDone : State::kOnRow;
+    if (done()) return;
+    auto& [items, keys] = buckets_[bucket_];
+    if (item_ == 0) {
+      std::ranges::sort(items, {},
+                        [](const auto& some) { return std::pair(some.term, some.key_offset); });
+    }
+    const Bucket::Item& item = items[item_];
+    key_ = EntryKey(plan_->indexes[bucket_ / kBucketsInIndex].id, item.term,
+                    std::string_view(keys).substr(item.key_offset, item.key_size));
+    row_ = {key_, item.ts, item.kind};
+  }
+
+  const std::shared_ptr<const Plan> plan_;
+  std::vector<Bucket> buckets_;
+  size_t bucket_ = 0;
+  size_t item_ = 0;
   std::string key_;
+  std::string passed_key_;
 };
 
 EntryMaker::EntryMaker(IndexTools tools, const Job& job, std::vector<IndexDefinition> indexes,
                        std::vector<IndexProgress> progress, Before before)
-    : job_(job), open_(std::make_shared<Slice>()) {
-  if (tools.workers.empty()) tools.workers.push_back(&Executor::Current());
-  plan_ = std::make_shared<const Plan>(
-      Plan{std::move(tools), std::move(indexes), std::move(progress), before, job.base->cut_ts()});
+    : job_(job), open_(std::make_shared<Slice>()), buckets_(indexes.size() * kBucketsInIndex) {
+  plan_ =
+      std::make_shared<const Plan>(Plan{std::move(tools), std::move(indexes), std::move(progress),
+                                        before, job.base->cut_ts(), job.cancelled});
 }
 
 EntryMaker::~EntryMaker() = default;
@@ -158,39 +172,60 @@ void EntryMaker::Add(const RowView& row) {
 }
 
 void EntryMaker::SendSlice() {
-  const std::vector<Executor*>& workers = plan_->tools.workers;
-  Executor& worker = *workers[slices_++ % workers.size()];
+  Executor& worker = plan_->tools.Worker(slices_++);
   sent_.emplace_back(open_, RunOn(worker, std::bind_front(Make, plan_, open_)));
   open_ = std::make_shared<Slice>();
   due_ = true;
 }
 
+// A table may have been collected under the View, and a store may hide an object for a while. To
+// take either for a loss would leave an entry for good.
 Task<Result<EntryMaker::Made>> EntryMaker::Make(std::shared_ptr<const Plan> plan,
                                                 std::shared_ptr<Slice> slice) {
-  const ViewPtr view = plan->tools.views->Load();
-  const std::vector<RowView>& rows = slice->rows;
+  const Instant began = Now();
+  for (Backoff backoff(50ms, 1s);; co_await backoff.Wait()) {
+    CO_ASSIGN_OR_RETURN(Made made, co_await TryToMake(*plan, *slice));
+    const auto unread = std::ranges::find(made, kUnreadTerm, &Entry::term);
+    if (unread == made.end() || *plan->tools.accepts_losses ||
+        (plan->cancelled && *plan->cancelled))
+      co_return made;
+    const bool presses = plan->tools.views->Load()->ingest_bytes() > kPressingIngestBytes;
+    // The wait has an end, and a new leader would only begin it again.
+    plan->tools.views->Load()->checkpoint->storage().NoteProgress();
+    if (Elapsed(began, Now()) < (presses ? kPressedLossPatience : kLossPatience)) continue;
+    spdlog::warn(
+        "a version of {} is lost or damaged. The indexes go on without it, and may keep a few "
+        "entries too many",
+        Quoted(unread->row.key));
+    *plan->tools.accepts_losses = true;
+    co_return made;
+  }
+}
+
+Task<Result<EntryMaker::Made>> EntryMaker::TryToMake(const Plan& plan, const Slice& slice) {
+  const ViewPtr view = plan.tools.views->Load();
+  const std::vector<RowView>& rows = slice.rows;
   OldRows old;
-  if (plan->before == Before::kRowOfBase) {
-    CO_RETURN_IF_ERROR(co_await old.Read(*view, plan->base_ts, slice->keys, plan->indexes));
+  if (plan.before == Before::kRowOfBase) {
+    CO_RETURN_IF_ERROR(co_await old.Read(*view, plan.base_ts, slice.keys, plan.indexes));
   }
   CO_ASSIGN_OR_RETURN(const Terms terms,
-                      co_await Terms::Read(view->checkpoint->storage(), plan->indexes, rows));
+                      co_await Terms::Read(view->checkpoint->storage(), plan.indexes, rows));
   Made made;
   for (size_t place = 0, key = 0; place < rows.size(); ++place) {
     const RowView& row = rows[place];
     const bool is_oldest = place + 1 == rows.size() || rows[place + 1].key != row.key;
-    for (size_t index = 0; index < plan->indexes.size(); ++index) {
-      if (!plan->Covers(index, row.key)) continue;
-      const IndexId id = plan->indexes[index].id;
+    for (size_t index = 0; index < plan.indexes.size(); ++index) {
+      if (!plan.Covers(index, row.key)) continue;
       const Term term = terms.at(place, index);
       const Term earlier = is_oldest ? old.term(key, index) : terms.at(place + 1, index);
       if (earlier != kNoTerm && earlier != term && !PLANTED_BUG("old_entries_stay")) {
         REACHED("index.entry_ended");
-        made.emplace_back(Head{id, earlier}, Entry{row.key, row.ts, RowKind::kDelete});
+        made.push_back({index, earlier, {row.key, row.ts, RowKind::kDelete}});
       }
       // A row that is unread now may have been read when its own entry was made.
       if (term != kNoTerm && (term != earlier || term == kUnreadTerm)) {
-        made.emplace_back(Head{id, term}, Entry{row.key, row.ts, RowKind::kInline});
+        made.push_back({index, term, {row.key, row.ts, RowKind::kInline}});
       }
     }
     key += is_oldest ? 1 : 0;
@@ -208,13 +243,10 @@ Task<Status> EntryMaker::Receive(size_t most_left) {
   for (; sent_.size() > most_left; sent_.pop_front()) {
     CO_ASSIGN_OR_RETURN(const Made made, co_await sent_.front().second);
     job_.base->storage().NoteProgress();
-    for (const auto& [head, entry] : made) {
-      const bool same_key = !entries_.empty() && entries_.back().row_key == entry.row_key;
-      const std::string_view key = same_key ? entries_.back().row_key : Copy(keys_, entry.row_key);
-      Entry& kept = entries_.emplace_back(Entry{key, entry.ts, entry.kind});
-      Chain& chain = chains_[head];
-      (chain.last == nullptr ? chain.first : chain.last->next) = &kept;
-      chain.last = &kept;
+    for (const auto& [index, term, row] : made) {
+      auto& [items, keys] = buckets_[(index * kBucketsInIndex) + (term >> 56)];
+      items.push_back({term, row.ts, keys.size(), static_cast<uint32_t>(row.key.size()), row.kind});
+      keys.append(row.key);
     }
   }
   if (job_.cancelled && *job_.cancelled) {
@@ -226,7 +258,7 @@ Task<Status> EntryMaker::Receive(size_t most_left) {
 Task<Result<std::unique_ptr<RowCursor>>> EntryMaker::Finish() {
   if (!open_->rows.empty()) SendSlice();
   CO_RETURN_IF_ERROR(co_await Receive(0));
-  co_return std::unique_ptr<RowCursor>(std::make_unique<Cursor>(chains_));
+  co_return std::unique_ptr<RowCursor>(std::make_unique<Cursor>(plan_, std::move(buckets_)));
 }
 
 }  // namespace varve

@@ -2,13 +2,11 @@
 
 #include <deque>
 #include <memory>
+#include <string>
 #include <utility>
 #include <vector>
 
-#include <absl/container/btree_map.h>
-
 #include "compaction/index/index_jobs.h"
-#include "layers/arena.h"
 #include "layers/index/entry.h"
 
 namespace varve {
@@ -20,6 +18,7 @@ class EntryMaker {
   enum class Before : uint8_t { kNothing, kRowOfBase };
 
   // It leaves out the keys that `progress`, which has an element for each index, does not cover.
+  // The indexes must be in order of id.
   EntryMaker(IndexTools tools, const Job& job, std::vector<IndexDefinition> indexes,
              std::vector<IndexProgress> progress, Before before);
   ~EntryMaker();
@@ -30,7 +29,7 @@ class EntryMaker {
   bool due() const { return due_; }
   // Fails if the job is cancelled, or the store does not answer.
   Task<Status> Advance();
-  // The cursor never waits, and must not outlive this.
+  // Call once. The cursor never waits.
   Task<Result<std::unique_ptr<RowCursor>>> Finish();
 
  private:
@@ -38,21 +37,31 @@ class EntryMaker {
   struct Plan;
   struct Slice;
 
-  // Those of one index and term are chained, in the order in which they came.
   struct Entry {
-    std::string_view row_key;
-    Timestamp ts;
-    RowKind kind = RowKind::kInline;
-    const Entry* next = nullptr;
+    size_t index = 0;  // Its place in the plan.
+    Term term = kNoTerm;
+    RowView row;  // With the row's key.
   };
-  struct Chain {
-    const Entry* first = nullptr;
-    Entry* last = nullptr;
+  using Made = std::vector<Entry>;
+
+  // The entries of one index whose terms share a first byte, in the order in which they came. One
+  // is usually small enough to be sorted and read within the processor's cache.
+  struct Bucket {
+    struct Item {
+      Term term = kNoTerm;
+      Timestamp ts;
+      size_t key_offset = 0;
+      uint32_t key_size = 0;
+      RowKind kind = RowKind::kInline;
+    };
+
+    std::vector<Item> items;
+    std::string keys;
   };
-  using Head = std::pair<IndexId, Term>;
-  using Made = std::vector<std::pair<Head, Entry>>;
 
   static Task<Result<Made>> Make(std::shared_ptr<const Plan> plan, std::shared_ptr<Slice> slice);
+  // With the newest View. An entry with kUnreadTerm shows that some row could not be read.
+  static Task<Result<Made>> TryToMake(const Plan& plan, const Slice& slice);
   void SendSlice();
   Task<Status> Receive(size_t most_left);
 
@@ -63,10 +72,7 @@ class EntryMaker {
   size_t slices_ = 0;
   // What is made points into its slice.
   std::deque<std::pair<std::shared_ptr<Slice>, Future<Result<Made>>>> sent_;
-
-  Arena keys_;
-  std::deque<Entry> entries_;
-  absl::btree_map<Head, Chain> chains_;
+  std::vector<Bucket> buckets_;  // In order.
 };
 
 }  // namespace varve

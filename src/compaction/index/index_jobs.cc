@@ -31,7 +31,17 @@ Task<Result<RunsEdit>> Write(EntryMaker& maker, const Job& job, const Cut& cut) 
   co_return std::move(edit.runs[Space::kEntries]);
 }
 
-Task<Status> AddAll(const Generations& sealed, EntryMaker& maker) {
+Task<Result<RunsEdit>> FlushEntries(IndexTools tools, Job job, Generations sealed, Cut cut,
+                                    std::vector<IndexProgress> kept) {
+  std::vector<IndexDefinition> indexes;
+  indexes.reserve(kept.size());
+  for (const IndexProgress& some : kept) indexes.push_back(*FindIndex(cut.state.indexes, some.id));
+  if (!kept.back().ready()) {
+    REACHED("index.flushed_amid_build");
+    if (PLANTED_BUG("flush_ignores_index_being_built")) kept.back().last_key.clear();
+  }
+  EntryMaker maker(std::move(tools), job, std::move(indexes), std::move(kept),
+                   EntryMaker::Before::kRowOfBase);
   std::vector<std::unique_ptr<RowCursor>> cursors;
   for (const auto& generation : sealed) cursors.push_back(generation->NewCursor(Space::kRows));
   TurnMeter turn;
@@ -39,7 +49,7 @@ Task<Status> AddAll(const Generations& sealed, EntryMaker& maker) {
     maker.Add(rows->row());
     if (maker.due() || turn.Spend(0)) CO_RETURN_IF_ERROR(co_await maker.Advance());
   }
-  co_return kOk;
+  co_return co_await Write(maker, job, cut);
 }
 
 // Adds the newest rows of the index's next keys, and notes how far it came.
@@ -79,30 +89,20 @@ Task<Status> AddNext(CheckpointPtr checkpoint, const IndexDefinition& index,
 }  // namespace
 
 Task<Result<TreeEdit>> FlushWithEntries(IndexTools tools, Job job, Generations sealed, Cut cut) {
-  std::vector<IndexDefinition> indexes;
-  std::vector<IndexProgress> kept;
-  for (const IndexProgress& progress : job.base->manifest().tree.indexes) {
-    const IndexDefinition* index = FindIndex(cut.state.indexes, progress.id);
-    if (index == nullptr) continue;
-    indexes.push_back(*index);
-    kept.push_back(progress);
-  }
-  RunsEdit entries;
-  if (!indexes.empty()) {
-    std::vector<IndexProgress> followed = kept;
-    if (!kept.back().ready()) {
-      REACHED("index.flushed_amid_build");
-      if (PLANTED_BUG("flush_ignores_index_being_built")) followed.back().last_key.clear();
-    }
-    EntryMaker maker(std::move(tools), job, std::move(indexes), std::move(followed),
-                     EntryMaker::Before::kRowOfBase);
-    CO_RETURN_IF_ERROR(co_await AddAll(sealed, maker));
-    CO_ASSIGN_OR_RETURN(entries, co_await Write(maker, job, cut));
-  }
-  CO_ASSIGN_OR_RETURN(TreeEdit edit,
-                      co_await Flush(std::move(job), std::move(sealed), std::move(cut)));
-  edit.runs[Space::kEntries] = std::move(entries);
-  edit.indexes = std::move(kept);
+  std::vector<IndexProgress> kept = job.base->manifest().tree.indexes;
+  std::erase_if(kept, [&](const IndexProgress& some) {
+    return FindIndex(cut.state.indexes, some.id) == nullptr;
+  });
+  // The entries are written beside the rows, on another executor.
+  auto writing = kept.empty() ? Future<Result<RunsEdit>>::Ready(RunsEdit{})
+                              : RunOn(tools.Worker(0),
+                                      std::bind_front(FlushEntries, tools, job, sealed, cut, kept));
+  Result<TreeEdit> edit = co_await Flush(std::move(job), std::move(sealed), std::move(cut));
+  // Even after a failure, since the job's ticket closes when it ends.
+  Result<RunsEdit> entries = co_await writing;
+  CO_RETURN_IF_ERROR(edit);
+  CO_ASSIGN_OR_RETURN(edit->runs[Space::kEntries], std::move(entries));
+  edit->indexes = std::move(kept);
   co_return edit;
 }
 

@@ -12,11 +12,17 @@ namespace varve {
 
 // What those jobs need beside a Job.
 struct IndexTools {
+  Executor& Worker(size_t turn) const {
+    return workers.empty() ? Executor::Current() : *workers[turn % workers.size()];
+  }
+
   // Its Views have the cut of the job's base. Unlike the base, one that is held delays the
   // collection of its tables.
   std::shared_ptr<const ViewCell> views;
-  // They share the searching and the parsing.
+  // They share the searching and the parsing. With none, the job's own executor does it all.
   std::vector<Executor*> workers;
+  // Set once a job has given up waiting for a row that seems lost, so that no other waits.
+  std::shared_ptr<std::atomic<bool>> accepts_losses;
 };
 
 // As Flush. Wherever a row changes its term, it also ends the old entry and writes the new one.

@@ -7,7 +7,7 @@ import threading
 import pytest
 import redis
 import varve as client
-from harness import PATIENCE, wait_until
+from harness import PATIENCE, varve, wait_until
 from previous_release import needs_previous, restart, start_previous
 from rig.nodes import BINARY
 from rig.resp import Failure
@@ -130,6 +130,22 @@ def test_lookups_equal_scans_while_rows_change_and_the_leader_dies_in_mid_build(
     finally:
         stop.set()
         writer.join()
+
+
+def test_a_restored_cluster_builds_the_same_indexes(lone, start_cluster, new_store):
+    backups, store = new_store(), new_store()
+    load(lone, 1000)
+    lone.call(*CREATE)
+    lone.call("INDEX", "CREATE", "nested", "PREFIX", b"\xff", "ON", "n.m", "a\\.b")
+    await_ready(lone)
+    varve("backup", "--node", lone.address, "--to", backups)
+    varve("restore", "--from", backups, "--store", store)
+
+    node = start_cluster(nodes=1, store=store).nodes[0]
+    await_ready(node)
+    assert node.call("INDEX", "LIST") == lone.call("INDEX", "LIST")
+    assert look_up(node, "WHERE", "owner", "=", 7) == look_up(lone, "WHERE", "owner", "=", 7)
+    varve("verify", "--store", store)
 
 
 @needs_previous

@@ -195,6 +195,22 @@ TEST_F(Indexes, OneThatIsDroppedLeavesNothingAndItsNamesakeStartsAfresh) {
   EXPECT_EQ(LookUp("3", between, /*by_index=*/false).size(), 10);
 }
 
+TEST_F(Indexes, RowsThatTheStoreHidesForAWhileLeaveNoEntry) {
+  Load(100);
+  Create();
+  AwaitReady();
+  RestartAll(cluster_);
+  const std::vector<std::string> tables = cluster_.store().Names("tables/");
+  for (const std::string& name : tables) cluster_.store().Hide(name);
+  const Timestamp moved = Load(100, 1);
+  ASSERT_EQ(Outcome(cluster_.leader().Submit(CutNow{})), "OK");
+  cluster_.RunFor(20s);
+  for (const std::string& name : tables) cluster_.store().Show(name);
+  cluster_.MoveHorizonPast(moved + 25s);
+  cluster_.Cycle(2);
+  EXPECT_EQ(Entries(), 100);
+}
+
 TEST_F(Indexes, ALostValueStopsNoFlushAndFailsLookupsAsItFailsScans) {
   Create();
   AwaitReady();
@@ -204,6 +220,8 @@ TEST_F(Indexes, ALostValueStopsNoFlushAndFailsLookupsAsItFailsScans) {
     if (name.starts_with("blobs/")) cluster_.store().Remove(name);
   }
   RestartAll(cluster_);
+  ASSERT_EQ(Outcome(cluster_.leader().Submit(CutNow{})), "OK");
+  cluster_.RunFor(6min);
   cluster_.Cycle();
   EXPECT_THAT(cluster_.leader().Scan({}, Where("=", "7")), ElementsAre("CORRUPT"));
   cluster_.Put("s1", Owned("7"));
