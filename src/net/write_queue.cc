@@ -7,7 +7,7 @@
 namespace varve {
 namespace {
 
-// The tail grows fourfold from the first size. From the second on it is sealed instead.
+// Each tail is four times the last, from the first size up to the second.
 constexpr size_t kLeastTailBytes = 2 * kKiB;
 constexpr size_t kMostTailBytes = 64 * kKiB;
 constexpr size_t kMostSpareTails = 256;
@@ -42,6 +42,7 @@ void WriteQueue::Share(Bytes bytes) {
 
 void WriteQueue::Splice(WriteQueue& other) {
   if (empty()) return std::swap(*this, other);
+  if (other.tail_.size >= kLeastSharedBytes) other.SealTail();
   for (size_t i = other.first_; i < other.sealed_.size(); ++i) Append(other.sealed_[i]);
   Append(other.tail_.view());
   other = {};
@@ -53,7 +54,7 @@ void WriteQueue::MakeRoom(size_t bytes) {
     return SpareTails().pop_back();
   }
   const size_t next = std::clamp(4 * tail_.capacity, kLeastTailBytes, kMostTailBytes);
-  if (tail_.size + bytes > kMostTailBytes) SealTail();
+  if (tail_.size >= kLeastSharedBytes || tail_.size + bytes > kMostTailBytes) SealTail();
   Buffer larger(std::max(next, tail_.size + bytes));
   larger.size = tail_.view().copy(larger.data.get(), tail_.size);
   tail_ = std::move(larger);

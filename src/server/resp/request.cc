@@ -31,7 +31,9 @@ void Request::Append(std::string_view part) {
   if (spans_.back().own) {
     own_.back()->append(part);
   } else {
-    shared_.insert(shared_.end(), part.begin(), part.end());
+    // Inserting a range into an InlinedVector goes byte by byte.
+    shared_.resize(shared_.size() + part.size());
+    part.copy(shared_.end() - part.size(), part.size());
   }
 }
 

@@ -21,6 +21,19 @@ std::optional<int64_t> HeaderNumber(std::string_view line) {
   return number;
 }
 
+// Takes a line of up to four digits from the front of `input`, if it starts with one.
+std::optional<int64_t> TakeShortHeader(std::string_view& input) {
+  int64_t number = 0;
+  size_t digits = 0;
+  for (; digits < std::min<size_t>(input.size(), 4) && absl::ascii_isdigit(input[digits]);
+       ++digits) {
+    number = 10 * number + (input[digits] - '0');
+  }
+  if (digits == 0 || !input.substr(digits).starts_with(kTerminator)) return std::nullopt;
+  input.remove_prefix(digits + kTerminator.size());
+  return number;
+}
+
 // "PUT /key HTTP/1.1" would otherwise be a valid write.
 bool IsHttp(const std::vector<std::string>& words) {
   return (words.size() == 3 && words[2].starts_with("HTTP/")) || IsWord(words[0], "POST") ||
@@ -60,6 +73,12 @@ Outcome RequestParser::Step(std::string_view& input, const FrameLimits& limits) 
 }
 
 Outcome RequestParser::ReadLine(std::string_view& input, const FrameLimits& limits) {
+  // Nearly every header is short, and came whole.
+  if (state_ != State::kInline && line_.empty()) {
+    if (const std::optional<int64_t> number = TakeShortHeader(input)) {
+      return state_ == State::kCount ? OnCount(number, limits) : OnLength(number, limits);
+    }
+  }
   const size_t longest = state_ == State::kInline ? limits.inline_bytes : kMaxHeaderBytes;
   const size_t end = input.substr(0, longest + 1).find('\n');
   std::string_view line = input.substr(0, end);
