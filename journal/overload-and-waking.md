@@ -92,7 +92,7 @@ The sharing thread is as flat: 46% is the kernel, 20% TLS, and 7% copying. With 
 Large values and copies still share that thread with blocks, and records are still applied whole. A `LATEST` read must wait for the whole record in any case.
 
 **Pipelined reads** of memory take 1.42 µs on one thread, or 700,000 a second, against a roofline of 0.63. That is with 100,000 rows of 600 bytes, and four connections 64 deep. No function takes over 7%.
-[Parsing short headers in place, and copying replies less](patches/short-headers.patch) gave 701,000, 575,000 and 657,000 against 694,000, 648,000 and 559,000, on a host too noisy to show 5%. It was not kept.
+Parsing short headers in place, and copying replies less, gave 701,000, 575,000 and 657,000 against 694,000, 648,000 and 559,000, on a host too noisy to show 5%. It was [taken up later](previews.md#pipelined-reads).
 
 **Caches on the disk of a synced log** were not cured. Linux writes them back in bursts, once a tenth of memory is dirty. Writing each unit back at once would shorten the disk's queue,
 but would hold sixteen caches on one disk to its 156 MB/s, and write units that are deleted within seconds. It was not built.

@@ -78,6 +78,13 @@ void ShakeLeader(Random& random, Tuning& tuning) {
   tuning.budget.inflow_multiple = random.OneOf({0.1, 1.25, 10.0});
 }
 
+void ShakePreviews(Random& random, PreviewTuning& tuning) {
+  tuning.least_bytes = random.Spread(size_t{1}, 2 * kKiB);
+  Shake(random, tuning.patience, 100us, 50ms);
+  Shake(random, tuning.read_memory, 10ms, 10s);
+  Shake(random, tuning.slice_rows, 1, 4);
+}
+
 }  // namespace
 
 Tuning DrawTuning(Random random) {
@@ -106,6 +113,7 @@ void ShakeFlowControl(Random random, Tuning& tuning) {
   ShakeGate(random, tuning);
   ShakeFollower(random, tuning);
   ShakeLeader(random, tuning);
+  ShakePreviews(random, tuning.previews);
 }
 
 }  // namespace varve::sim

@@ -94,7 +94,7 @@ NodeProcess::NodeProcess(ServeOptions options, Secrets& secrets)
       secrets_(secrets),
       environment_stamp_(EnvironmentStamp()),
       compressors_(kCompressors),
-      serving_(options_.threads),
+      serving_(ServingLoops(options_.threads)),
       ride_(protocol_, serving_.front(), {}) {
   protocol_.StartWatched("protocol");
   proofs_.StartWatched("proofs");

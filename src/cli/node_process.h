@@ -67,7 +67,7 @@ class NodeProcess {
   SpareTime spare_time_{{}};
   EventLoop protocol_;
   EventLoop proofs_{Pacer::kPeers};
-  EventLoop sharing_{Pacer::kPeers};  // Runs the links of the shared cache.
+  EventLoop sharing_{Pacer::kSharing};  // Runs the links of the shared cache.
   EventLoop background_;
   EventLoop flush_;
   EventLoop compaction_;

@@ -66,6 +66,19 @@ struct PushTuning {
   Duration roster_spacing_per_follower = 4ms;
 };
 
+// When the leader lets its followers stage a record before it confirms that. See
+// journal/previews.md.
+struct PreviewTuning {
+  // A smaller record is pushed and applied too quickly to hold up a read.
+  size_t least_bytes = 64 * kKiB;
+  // The longest that the record's writes wait for the slowest follower.
+  Duration patience = 40ms;
+  // A follower asks for previews for this long after a fresh read.
+  Duration read_memory = 2s;
+  // It stages this many rows in one turn, which takes about 60 µs.
+  size_t slice_rows = 48;
+};
+
 // When the leader uses relays, and how long a follower waits for one before it goes back.
 struct RelayTuning {
   // For a new relay's first record. The leader writes at least two a second.

@@ -101,6 +101,7 @@ struct Tuning {
   ProofTuning proofs;
   UpstreamTuning upstream;
   PushTuning pushes;
+  PreviewTuning previews;
   RelayTuning relays;
   SequencerTuning sequencer;
   BudgetTuning budget;

@@ -92,6 +92,8 @@ class BatchAssembler {
   // The batches that `record` completes. They are valid until the next call. Fails as DecodeBatch
   // does.
   Result<std::vector<Batch>> Add(const Record& record);
+  // Whether the next record begins a batch.
+  bool between_batches() const { return earlier_parts_.empty(); }
 
  private:
   std::string earlier_parts_;

@@ -173,7 +173,7 @@ Task<> LogWriter::Create(Attempt& attempt) {
   }
   if (PLANTED_BUG("lease_renewed_by_retry")) attempt.confirmation.lease_from = Now();
   attempt.passed_gate = true;
-  ConfirmPassed();
+  OnPassed();
 }
 
 Task<Status> LogWriter::Write(Attempt& attempt) {
@@ -279,8 +279,18 @@ Task<Status> LogWriter::MarkAndLook(Attempt& attempt) {
   co_return open;
 }
 
-void LogWriter::ConfirmPassed() {
-  while (!unconfirmed_.empty() && unconfirmed_.front().passed_gate) {
+void LogWriter::OnPassed() {
+  for (Attempt& attempt : unconfirmed_) {
+    if (!attempt.passed_gate) break;
+    if (!attempt.confirmable) attempt.confirmable = options_.on_passed(attempt.confirmation);
+  }
+  if (confirming_.empty()) confirming_.Spawn(ConfirmPassed());
+}
+
+Task<> LogWriter::ConfirmPassed() {
+  while (!unconfirmed_.empty() && unconfirmed_.front().confirmable) {
+    co_await *unconfirmed_.front().confirmable;
+    if (deposed_) co_return;
     const Confirmation confirmation = std::move(unconfirmed_.front().confirmation);
     unconfirmed_.pop_front();
     --stored_;

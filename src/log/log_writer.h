@@ -44,6 +44,11 @@ class LogWriter {
     std::function<std::optional<Panel>(Slot, bool last)> name_panel;
     // Runs for each record, in order, once it is durable and no longer counts as in flight.
     std::function<void(const Confirmation&)> on_stored = [](const Confirmation&) {};
+    // Runs for each record, in order, once it and all before it have passed the gate. The record is
+    // confirmed when the result is ready.
+    std::function<Future<Done>(const Confirmation&)> on_passed = [](const Confirmation&) {
+      return Future<Done>::Ready({});
+    };
     // Has returned before any record says that this one is confirmed.
     std::function<void(const Confirmation&)> on_confirmed;
     // If set, a create of this size that found the store full awaits it, and is sent again.
@@ -89,6 +94,7 @@ class LogWriter {
     std::optional<Latch> mark;  // Until it has been raised.
     int raises = 0;
     bool passed_gate = false;
+    std::optional<Future<Done>> confirmable;  // From `on_passed`.
     Promise<Status> looked;  // For that create. Any look that follows it and the mark may set it.
   };
 
@@ -97,7 +103,8 @@ class LogWriter {
   bool MaySend() const;
   void SendWaiting();
   void PassOnStored();
-  void ConfirmPassed();
+  void OnPassed();
+  Task<> ConfirmPassed();
   Task<Bytes> Seal(const Record& record) const;
   Task<> Create(Attempt& attempt);
   Task<Status> Write(Attempt& attempt);
@@ -127,6 +134,7 @@ class LogWriter {
   std::deque<Attempt> unconfirmed_;
   size_t stored_ = 0;  // So many of those, from the first on, are durable.
   std::optional<Marks> marks_;
+  TaskScope confirming_;
   TaskScope tasks_;
 };
 

@@ -96,6 +96,12 @@ EventLoop::~EventLoop() {
   const std::scoped_lock no_wakers(waking_);
 }
 
+std::deque<EventLoop> ServingLoops(size_t count) {
+  std::deque<EventLoop> loops;
+  while (loops.size() < count) loops.emplace_back(Pacer::kClients);
+  return loops;
+}
+
 EventLoop& EventLoop::Current() { return dynamic_cast<EventLoop&>(Executor::Current()); }
 
 void EventLoop::Start(std::string name, int niceness, SpareTime* spare_time) {
@@ -180,9 +186,9 @@ void EventLoop::Turn() {
   if (slow_turns_) slow_turns_->End(Now());
 }
 
-void EventLoop::FinishTurn() {
+void EventLoop::FinishTurn(Instant leeway_end) {
   RunTimers();
-  RunPosted();
+  RunPosted(leeway_end);
   // What the rider asks of other nodes is then answered while this loop sends its replies.
   if (ride_given_ != nullptr) ride_given_->Carry(/*ready=*/false);
   EndTurn();
@@ -299,8 +305,8 @@ void EventLoop::RunTimers() {
   }
 }
 
-void EventLoop::RunPosted() {
-  const Instant end = Now() + kPostedSlice;
+void EventLoop::RunPosted(Instant leeway_end) {
+  const Instant end = std::max(Now() + kPostedSlice, leeway_end);
   do {
     {
       const std::scoped_lock lock(mutex_);

@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <deque>
 #include <future>
 #include <mutex>
 #include <optional>
@@ -71,7 +72,7 @@ class Pollable : public boost::intrusive::list_base_hook<
 // (Run). One that has its own thread may at times take its turns on another loop's: see Ride.
 class EventLoop final : public Executor {
  public:
-  EventLoop() : EventLoop(Pacer::kClients) {}
+  EventLoop() : EventLoop(Pacer::kPlain) {}
   explicit EventLoop(Pacer::Traffic traffic);
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
@@ -154,9 +155,10 @@ class EventLoop final : public Executor {
   void ClearWaker() const;
   std::span<epoll_event> Wait(bool sleep);
   void Serve(std::span<epoll_event> events);
-  void FinishTurn();
+  // A chain of posted callbacks goes on for a short slice, or until `leeway_end` if that is later.
+  void FinishTurn(Instant leeway_end = kLongAgo);
   void RunTimers();
-  void RunPosted();
+  void RunPosted(Instant leeway_end = kLongAgo);
   void EndTurn();
   void Discard();
   void Control(int operation, const Descriptor& descriptor, uint32_t events, void* target);
@@ -188,6 +190,9 @@ class EventLoop final : public Executor {
   bool asleep_ = false;  // A post must write to `waker_`.
   bool stopped_ = false;
 };
+
+// Loops for clients' connections. They are not started.
+std::deque<EventLoop> ServingLoops(size_t count);
 
 namespace internal {
 

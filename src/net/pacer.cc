@@ -7,8 +7,6 @@ namespace varve {
 namespace {
 
 constexpr Duration kWindow = 50ms;
-constexpr Duration kShortestPause = 150us;
-constexpr Duration kLongestPause = 400us;
 
 }  // namespace
 
@@ -21,9 +19,10 @@ void Pacer::OnPoll(Instant now) {
   polled_at_ = now;
   const Duration elapsed = Elapsed(window_began_, now);
   if (elapsed < kWindow) return;
-  const Duration pause = std::min(busy_connections_ * traffic_.pause_per_connection, kLongestPause);
-  const bool worthwhile =
-      pause >= kShortestPause && events_ * pause / elapsed >= traffic_.smallest_batch;
+  const Duration pause =
+      std::min(busy_connections_ * traffic_.pause_per_connection, traffic_.longest_pause);
+  const bool worthwhile = busy_connections_ >= traffic_.fewest_connections &&
+                          events_ * pause >= traffic_.smallest_batch * elapsed;
   pause_ = worthwhile ? pause : 0us;
   ++window_;
   window_began_ = now;

@@ -16,14 +16,21 @@ class Pacer {
   // Who is at the other end of a loop's connections.
   struct Traffic {
     Duration pause_per_connection;  // Less than it takes to serve one of its messages.
-    int64_t smallest_batch;         // A pause that gathers fewer events is not worth their wait.
-    bool posts_wait;                // Whether other threads' posts are gathered too.
+    int64_t fewest_connections;     // With fewer that are busy, it does not pause.
+    Duration longest_pause;
+    double smallest_batch;  // A pause that gathers fewer events is not worth their wait.
+    bool posts_wait;        // Whether other threads' posts are gathered too.
   };
-  static constexpr Traffic kClients{3us, 5, false};
+  static constexpr Traffic kPlain{3us, 50, 400us, 5, false};
+  // Each batch of fresh reads also costs a node a round trip to its leader.
+  static constexpr Traffic kClients{5us, 50, 800us, 10, false};
   // Their messages are encrypted, and nearly every post sends one.
-  static constexpr Traffic kPeers{10us, 2, true};
+  static constexpr Traffic kPeers{10us, 15, 400us, 2, true};
+  // Each link is seldom busy, so every message would wake the thread. One client that waits for
+  // each of its reads uses too few links to be slowed, unless the cluster has over 20 nodes.
+  static constexpr Traffic kSharing{30us, 20, 800us, 1.5, true};
 
-  explicit Pacer(Traffic traffic = kClients) : traffic_(traffic) {}
+  explicit Pacer(Traffic traffic = kPlain) : traffic_(traffic) {}
 
   // What the pacer remembers of one connection.
   struct Mark {

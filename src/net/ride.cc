@@ -60,7 +60,9 @@ void Ride::Carry(bool ready) {
 
   const Executor::Enter enter(rider_);
   if (ready) rider_.Serve(rider_.Wait(/*sleep=*/false));
-  rider_.FinishTurn();
+  // With one slice of a long job in each turn, it would starve behind a carrier whose turns are
+  // long.
+  rider_.FinishTurn(began + (began - std::min(left_at_, began)) / kShareDivisor);
 
   left_at_ = rider_.Now();
   earned_at_ = std::max(earned_at_, began) + kShareDivisor * (left_at_ - began);

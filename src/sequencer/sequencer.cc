@@ -68,6 +68,7 @@ Sequencer::Sequencer(const Storage& storage, Executor& background, const ViewCel
            .look_at_gate = handlers_.look_at_gate,
            .name_panel = handlers_.name_panel,
            .on_stored = [this](const Confirmation& stored) { OnStored(stored); },
+           .on_passed = handlers_.on_passed,
            .on_confirmed = [this](const Confirmation& confirmation) { OnConfirmed(confirmation); },
            .make_room = [this](uint64_t bytes) { return reserve_.MakeRoom(bytes); },
            .on_deposed = [this](const Error& why) { OnDeposed(why); }}),

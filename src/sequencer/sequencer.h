@@ -40,6 +40,7 @@ class Sequencer {
     // As for LogWriter.
     std::function<Task<Status>(Future<Done> marked)> look_at_gate;
     std::function<std::optional<Panel>(Slot, bool last)> name_panel;
+    std::function<Future<Done>(const Confirmation&)> on_passed;
     // As for HeldTail.
     std::function<std::optional<PanelId>(Slot)> entrust;
     std::function<Future<bool>(PanelId, Slot confirmed, std::vector<SeatEntry>)> hold;

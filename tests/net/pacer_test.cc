@@ -21,7 +21,7 @@ class PacerTest : public testing::Test {
     return Elapsed(now_, pacer_.next_poll());
   }
 
-  Pacer pacer_;
+  Pacer pacer_{Pacer::kClients};
 
  private:
   Instant now_{1h};
@@ -38,6 +38,13 @@ TEST_F(PacerTest, OnlyTheBusyLinksOfALargeClusterAreTakenInBatches) {
   EXPECT_GT(PauseAfter(17, 50us), 0us);
   EXPECT_EQ(PauseAfter(17, 500us), 0us);
   EXPECT_EQ(PauseAfter(8, 10us), 0us);
+}
+
+TEST_F(PacerTest, TheSharedCacheIsPacedOnlyIfItBothAsksAndAnswersManyPeers) {
+  pacer_ = Pacer(Pacer::kSharing);
+  EXPECT_GT(PauseAfter(30, 400us), 0us);
+  EXPECT_EQ(PauseAfter(30, 1ms), 0us);
+  EXPECT_EQ(PauseAfter(15, 100us), 0us);
 }
 
 TEST_F(PacerTest, ThePauseIsBounded) { EXPECT_LT(PauseAfter(20'000, 2us), 1ms); }

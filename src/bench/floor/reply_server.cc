@@ -78,7 +78,7 @@ Task<> Serve(Descriptor socket, std::unique_ptr<Responder> responder) {
 
 Task<> ServeReplies(std::unique_ptr<Listener> listener, size_t threads, ResponderMaker make) {
   RaiseOpenFileLimit();
-  std::deque<EventLoop> loops(threads);
+  std::deque<EventLoop> loops = ServingLoops(threads);
   for (EventLoop& loop : loops) loop.Start("replies");
   size_t accepted = 0;
   listener->Start([&](Descriptor socket) {

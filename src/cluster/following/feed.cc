@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/codec.h"
 #include "base/counter.h"
 #include "base/hooks.h"
 
@@ -32,6 +33,15 @@ Status Feed::OnPush(const Push& push, const Bytes& message) {
 Status Feed::OnPush(const HeldBatch& batch, const Bytes& message) {
   if (batch.closed > newest_held_) children_.Pass(message);
   return Take(batch);
+}
+
+Status Feed::OnRelease(const Release& release) {
+  if (const std::optional<Push> push = previews_.Find(release.slot)) {
+    return OnPush(*push, children_.empty() ? Bytes() : Encode(ToFollower(*push)));
+  }
+  // A relay may have been quicker.
+  if (release.slot <= newest_) return kOk;
+  return Error{ErrorCode::kCorrupt, "a record was released that had not been previewed"};
 }
 
 Status Feed::Take(const HeldBatch& batch) {
@@ -74,12 +84,12 @@ Status Feed::Take(const Push& push) {
       REACHED("feed.abridged_record_of_no_use");
       return kOk;
     }
-    ASSIGN_OR_RETURN(Record record, UnsealRecord(node_.shared.environment.storage.cluster,
-                                                 push.position, push.object));
+    ASSIGN_OR_RETURN(Record record, previews_.Unseal(push));
     node_.replica.tailer().Offer(std::move(record), node_.replica.spare_ingest());
   }
   // Only now that the record is known to be sound, or a damaged one would never be asked for again.
   newest_ = std::max(newest_, slot);
+  previews_.ForgetUpTo(slot);
   OnTaken();
   return kOk;
 }

@@ -9,6 +9,7 @@
 
 #include "base/async.h"
 #include "cluster/context/context.h"
+#include "cluster/following/previews.h"
 #include "cluster/following/relay.h"
 #include "cluster/messages/messages.h"
 
@@ -31,6 +32,8 @@ class Feed {
   // These take what the leader has sent. `message` encodes the push. A damaged record is an error.
   Status OnPush(const Push& push, const Bytes& message);
   Status OnPush(const HeldBatch& batch, const Bytes& message);
+  Status OnPreview(const Preview& preview) { return previews_.Add(preview.push); }
+  Status OnRelease(const Release& release);
   void OnMove(const UseRelay& move);
   // A probe's reply, which took `round_trip`, says what the leader has pushed. A relay that does
   // not bring that soon is left.
@@ -73,6 +76,7 @@ class Feed {
   const RelayTuning& tuning_;
   Handlers handlers_;
   Relay children_;
+  Previews previews_{node_, [this](Slot slot) { handlers_.send(Staged{slot}); }};
   Slot newest_;
   Timestamp newest_held_;
   bool dropped_ = false;  // A push came while ingest was full.

@@ -33,14 +33,17 @@ Probe Prober::Next() {
   unanswered_.push_back({++last_id_, probed_at_, forwarded_});
   probes_sent.Add();
   const Duration round_trip = std::max(round_trip_, Elapsed(unanswered_.front().at, probed_at_));
-  return {last_id_,
-          node_.holds(),
-          Executor::Current().WallTime(),
-          node_.replica.applied_slot(),
-          round_trips_.Queued(round_trip),
-          node_.replica.view().EstimateTime(probed_at_).ts,
-          node_.replica.view().heard.time.value_or(ClusterTime{}).ts,
-          !node_.shared.environment.store_answers()};
+  return {
+      last_id_,
+      node_.holds(),
+      Executor::Current().WallTime(),
+      node_.replica.applied_slot(),
+      round_trips_.Queued(round_trip),
+      node_.replica.view().EstimateTime(probed_at_).ts,
+      node_.replica.view().heard.time.value_or(ClusterTime{}).ts,
+      !node_.shared.environment.store_answers(),
+      {},
+      probed_at_ < node_.shared.proof_demand.newest() + node_.shared.tuning.previews.read_memory};
 }
 
 void Prober::OnLinkBroken() {

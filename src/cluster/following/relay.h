@@ -18,6 +18,7 @@ class Relay {
 
   // Sends the message at once, so that no child waits while this node applies the record.
   void Pass(const Bytes& message);
+  bool empty() const { return children_.empty(); }
 
  private:
   void Accept(std::unique_ptr<Link> link);

@@ -147,6 +147,8 @@ void Upstream::OnMessage(const Bytes& message) {
 Status Upstream::Handle(const ToFollower& decoded, const Bytes& message) {
   if (const auto* push = std::get_if<Push>(&decoded)) return feed_->OnPush(*push, message);
   if (const auto* held = std::get_if<HeldBatch>(&decoded)) return feed_->OnPush(*held, message);
+  if (const auto* preview = std::get_if<Preview>(&decoded)) return feed_->OnPreview(*preview);
+  if (const auto* release = std::get_if<Release>(&decoded)) return feed_->OnRelease(*release);
   if (const auto* reply = std::get_if<ProbeReply>(&decoded)) OnReply(*reply);
   if (const auto* move = std::get_if<UseRelay>(&decoded)) feed_->OnMove(*move);
   if (const auto* roster = std::get_if<Roster>(&decoded)) node_.shared.SetMembers(roster->members);

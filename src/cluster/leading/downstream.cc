@@ -101,7 +101,8 @@ void Downstream::Broadcast(const Pushed& pushed) {
   for (Peer& peer : peers_) {
     if (!peer.subscribed || peer.withheld_from) continue;
     peer.held_ts = std::max(peer.held_ts, pushed.held_ts);
-    Send(peer, pushed.message);
+    if (pushed.held_ts != Timestamp{} || !SendRelease(peer, pushed.slot))
+      Send(peer, pushed.message);
   }
   // A reply that denied the queue behind this record would make a child leave a sound relay.
   if (pushed.message.size() >= kLargePushBytes) looked_at_ = kLongAgo;

@@ -32,6 +32,9 @@ class Downstream : public Census {
   Downstream(NodeContext& node, Handlers handlers);
   ~Downstream() override;
 
+  // Sends a large record ahead to the followers that want that. Ready once they have staged it, or
+  // have had long enough. Call it in order of slots, once no later leader can leave the record out.
+  Future<Done> Preview(const Confirmation& confirmation);
   // Call once the View has the record, and the lease that it earned.
   void Push(const Confirmation& confirmation);
   // The same for a batch that is confirmed ahead of its record.
@@ -71,6 +74,10 @@ class Downstream : public Census {
     Timestamp held_ts;  // The last held batch that it has been sent.
     size_t piece_bytes = 0;
     std::optional<Slot> wants_record;  // At this slot or later.
+    std::deque<Slot> previews;         // Those that it has been sent, until their release.
+    Slot previewed;                    // The last that it has been sent,
+    Slot staged;                       // and the last that it has answered.
+    bool stages_late = false;          // No record waits for it until those two are the same.
   };
 
   struct Pushed {
@@ -83,6 +90,9 @@ class Downstream : public Census {
   std::optional<Bytes> AbridgedPush(const Record& record);
   // Sends it to each follower that is pushed the log, and then the replies that waited for that.
   void Broadcast(const Pushed& pushed);
+  // Sends only a release, if the follower has had a preview of this record. False if it has not.
+  bool SendRelease(Peer& peer, Slot slot);
+  Task<Done> AwaitStaging(Slot slot);
   // Sees how the links have taken a push of this size.
   void Pace(size_t bytes);
   // Sends the held batches that the follower has not been sent, up to about `bytes`. True if that
@@ -97,6 +107,7 @@ class Downstream : public Census {
   void On(Peer& peer, Subscribe subscribe);
   static void On(Peer& peer, Unsubscribe unsubscribe);
   void On(Peer& peer, const RelayFailed& failed);
+  void On(Peer& peer, Staged staged);
   // Withholds pushes from a follower whose own link stays full, since its replies would wait behind
   // them. It reads the store meanwhile.
   void PacePushes(Peer& peer);
@@ -136,6 +147,7 @@ class Downstream : public Census {
   ZoneRelays tree_{node_.shared.self.zone, tuning_.relays};
   Bytes roster_;
   Signal membership_;
+  Signal staged_;
   TaskScope tasks_;
 };
 

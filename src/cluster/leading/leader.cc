@@ -43,6 +43,7 @@ Leader::Leader(NodeContext& node)
                       },
                   .look_at_gate = std::bind_front(&Prover::Look, &prover_),
                   .name_panel = [this](Slot slot, bool last) { return prover_.OnSend(slot, last); },
+                  .on_passed = std::bind_front(&Downstream::Preview, &downstream_),
                   .entrust = std::bind_front(&Prover::Entrust, &prover_),
                   .hold = std::bind_front(&Prover::Hold, &prover_),
                   .takes_leases = [this] { return node_.shared.freezes.counted(); },

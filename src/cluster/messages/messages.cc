@@ -24,6 +24,7 @@ bool IsSound(LeaderTime time) { return IsUptime(time.since_start); }
 // The record is checked later, but a follower first adds to its slot, which must not overflow.
 bool IsSound(const Push& push) { return push.position.slot < Slot{int64_t{1} << 62}; }
 bool IsSound(const HeldBatch& batch) { return IsSound(Push{batch.end}); }
+bool IsSound(const Preview& preview) { return IsSound(preview.push); }
 bool IsSpacing(Duration spacing) { return spacing >= 0s && spacing <= 1min; }
 bool IsSound(const ProbeReply& reply) {
   return varve::IsSound(reply.clock) && IsSound(reply.sent_at) && IsUptime(reply.unsettled);

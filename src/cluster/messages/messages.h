@@ -50,6 +50,8 @@ struct Probe {
   // The store does not answer the sender, so it could not take over.
   bool lost_store = false;
   OptionalFields optional_fields;
+  // The sender has fresh reads, which should not wait while a large record is pushed and applied.
+  bool wants_previews = false;
 };
 
 // Commands for the leader. A node sends all its undecided ones again on each new link, in order of
@@ -76,8 +78,14 @@ struct RelayFailed {
   OptionalFields optional_fields;
 };
 
+// The answer to a preview: releasing the record will now cost the sender little.
+struct Staged {
+  Slot slot;
+  OptionalFields optional_fields;
+};
+
 using ToLeader =
-    std::variant<Hello, Probe, Forward, Subscribe, Unsubscribe, RelayFailed, WantRecord>;
+    std::variant<Hello, Probe, Forward, Subscribe, Unsubscribe, RelayFailed, WantRecord, Staged>;
 
 // A confirmed record, as it is stored.
 struct Push {
@@ -86,6 +94,18 @@ struct Push {
   OptionalFields optional_fields;
   // If set, the record is abridged, and only for a node that has applied the batches up to this.
   Timestamp abridged_until;
+};
+
+// A record that every later leader will take on, but that nobody may show yet (F14).
+struct Preview {
+  Push push;
+  OptionalFields optional_fields;
+};
+
+// Stands for the push of a record that was previewed on this link.
+struct Release {
+  Slot slot;
+  OptionalFields optional_fields;
 };
 
 // A reading of one leader's monotonic clock, rounded down.
@@ -120,7 +140,8 @@ struct UseRelay {
   OptionalFields optional_fields;
 };
 
-using ToFollower = std::variant<Push, ProbeReply, Roster, UseRelay, NewRecord, HeldBatch>;
+using ToFollower =
+    std::variant<Push, ProbeReply, Roster, UseRelay, NewRecord, HeldBatch, Preview, Release>;
 
 // What a follower sends on its link for proofs.
 struct ProofQuestion {

@@ -194,12 +194,13 @@ Status Replica::Apply(const Record& record, Instant read_at) {
 
 // What this node has shown its clients cannot be taken back, so only a new process may go on (H9).
 Status Replica::EndEpoch(const Record& start) {
-  if (view_.applied_ts() > recorded_ts_ && !PLANTED_BUG("lost_tail_kept_in_memory")) {
+  const Timestamp ingested_ts = std::max(view_.applied_ts(), staged_.ts);
+  if (ingested_ts > recorded_ts_ && !PLANTED_BUG("lost_tail_kept_in_memory")) {
     const Error lost = MakeError(
         ErrorCode::kCorrupt,
         "the writes after timestamp {} are lost, though this node has applied them up to {}: epoch "
         "{} was begun without the disks that held them. Start this node again",
-        recorded_ts_, view_.applied_ts(), start.position.epoch.number);
+        recorded_ts_, ingested_ts, start.position.epoch.number);
     environment_.on_fatal(lost);
     return lost;
   }
@@ -241,9 +242,9 @@ Timestamp Replica::ClosedBy(Slot slot) const {
 void Replica::ApplyBatch(Batch& batch, LogPosition end, Instant read_at) {
   NoteLateness(batch, end.epoch, read_at);
   const std::vector<RowView> rows = RowsOf(batch, Space::kRows);
-  open_generation_->Add(Space::kRows, rows);
+  Ingest(Space::kRows, rows);
   for (const Space space : kLoggedSpaces) {
-    if (space != Space::kRows) open_generation_->Add(space, RowsOf(batch, space));
+    if (space != Space::kRows) Ingest(space, RowsOf(batch, space));
   }
   gap_finder_.NoteRows(rows);
   if (open_generation_->entries() != nullptr && !rows.empty()) indexer_.NoteRows();

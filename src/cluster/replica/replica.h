@@ -54,6 +54,11 @@ class Replica {
   // have been. Fails if no leader could have made it.
   Status OfferHeld(HeldBatch batch);
 
+  // Adds to ingest the rows of a record that every later leader will take on, a few in each turn.
+  // No View shows them until the record is applied, which is then quick (F14). It may do nothing.
+  // Await one call before making the next.
+  Task<> Stage(Record record);
+
   Tailer& tailer() { return tailer_; }
   // The newest View, with any changes that await the next one.
   const View& view() const { return view_; }
@@ -98,6 +103,9 @@ class Replica {
   Timestamp ClosedBy(Slot slot) const;
   // `end` is the record in which the batch ends. Nothing is published.
   void ApplyBatch(Batch& batch, LogPosition end, Instant read_at);
+  // Adds those of the rows, which are oldest first, that ingest does not have yet.
+  void Ingest(Space space, std::span<const RowView> rows);
+  bool MayStage(const Record& record) const;
   void NoteLateness(const Batch& batch, Epoch epoch, Instant read_at);
   void NoteUndated(Batch& batch, LogPosition end, Instant read_at, bool changes_rows);
   // Tells the handlers of a batch that has been published.
@@ -126,6 +134,10 @@ class Replica {
   Generation* open_generation_ = nullptr;
   Slot applied_slot_;
   Timestamp recorded_ts_;
+  struct {
+    Timestamp ts;  // Ingest has all rows up to this, even if they are not applied.
+    Slot slot;     // The record after this one may be staged too.
+  } staged_;
   EarlyBatches early_{tuning_.queue_bytes};
   BatchAssembler assembler_;
   // What the first record of the batch that is being assembled said was confirmed.
