@@ -23,6 +23,7 @@ Since a lookup checks each row with the filter itself, an entry too many is harm
 
 At first a flush believed a miss after four tries, and 2 of 300 fresh seeds on a failing MinIO ended with an entry too many. A table can be collected under a job's View, and a store can hide one for a while.
 Now the job tries again with the newest View for five minutes, or for 10 s once ingest is large, and after one such wait that leader waits no more. The first form of this wait never ended: a leader that shows no progress for 20 s hands over.
+And in 1 of 3,000 fresh seeds a build waited in vain, with the pointer of a value that compaction had since moved. It now finds such rows again.
 
 A flush first sorted its entries in a B-tree, on the flush's own thread, where a profile of overwrites put 9% of the three nodes' CPU, and 2.5% more in following its links. They now go to 256 buckets
 that are sorted one at a time, on another thread beside the flush of the rows.

@@ -52,6 +52,18 @@ Task<std::vector<Search::Outcome>> FindRows(const View& view,
   }
 }
 
+// For rows of a checkpoint, whose large values compaction may have moved since they were read.
+Task<> FindPointersAgain(ViewPtr view, std::span<RowView> rows, Arena& copies) {
+  for (RowView& row : rows) {
+    if (!IsPointer(row.kind)) continue;
+    Search search(*view, Space::kRows, row.key, row.ts);
+    co_await search.Finish();
+    if (const Search::Outcome& found = search.outcome(); found.ok() && *found) {
+      row.payload = Copy(copies, found->value().payload.view());
+    }
+  }
+}
+
 // The rows that some keys had in the base, with their terms.
 class OldRows {
  public:
@@ -192,6 +204,9 @@ Task<Result<EntryMaker::Made>> EntryMaker::Make(std::shared_ptr<const Plan> plan
     const bool presses = plan->tools.views->Load()->ingest_bytes() > kPressingIngestBytes;
     // The wait has an end, and a new leader would only begin it again.
     plan->tools.views->Load()->checkpoint->storage().NoteProgress();
+    if (plan->before == Before::kNothing) {
+      co_await FindPointersAgain(plan->tools.views->Load(), slice->rows, slice->copies);
+    }
     if (Elapsed(began, Now()) < (presses ? kPressedLossPatience : kLossPatience)) continue;
     spdlog::warn(
         "a version of {} is lost or damaged. The indexes go on without it, and may keep a few "
