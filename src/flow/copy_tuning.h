@@ -39,6 +39,8 @@ struct CopyTuning {
   double copies_decay = 0.005;
   // However long the queues are, one copy runs for each this many bytes that wait to be copied.
   uint64_t backlog_bytes_per_copy = 64 * kMiB;
+  // Of other nodes' ranges, a node copies about this many bytes for each that its readers miss.
+  uint64_t stray_copy_multiple = 4;
   // A node ignores news of a table if the table, or its own backlog, is larger than this.
   uint64_t announced_bytes = 1 * kGiB;
   // How long a node waits for others that start with it, before it brings its share of the tables.

@@ -70,7 +70,7 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   // A home that fails leaves the ring, which gives the unit a new home. After two, ask the store.
   for (int homes = 0; homes < 2 && !placement.home; ++homes) {
     Future<PeerAnswer> answer = AskHome(placement, {want, part.piece()});
-    if (table && share_.Includes(placement)) copier_.Add({part.unit}, Copier::Need::kMissed);
+    if (table && EarnsCopy(part, placement)) copier_.Add({part.unit}, Copier::Need::kMissed);
     const PeerAnswer bytes =
         co_await RaceHome(placement, std::move(answer), part.piece(), Lane::kClient);
     if (bytes) {
@@ -86,6 +86,15 @@ Task<Result<Bytes>> UnitTier::Fetch(UnitPart part) {
   CO_ASSIGN_OR_RETURN(Bytes stored, co_await FetchPiece(store_, part.piece(), Lane::kClient));
   KeepIfHot(part.unit, stored);
   co_return stored;
+}
+
+// Stray reads touch all of another node's units now and then, and compaction soon replaces each. So
+// such a unit is copied by chance, and mostly once it is read often.
+bool UnitTier::EarnsCopy(const UnitPart& missed, const Placement& placement) const {
+  if (!share_.Includes(placement)) return false;
+  if (placement.owner != Placement::Owner::kOthers || share_.HoldsAll()) return true;
+  return Executor::Current().Random() % missed.unit.size <
+         tuning_.stray_copy_multiple * missed.wanted.size;
 }
 
 // Large values never all fit, so a node that is not its home keeps only one that is read often.

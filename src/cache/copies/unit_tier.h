@@ -52,6 +52,7 @@ class UnitTier {
 
   Task<Result<Bytes>> Fetch(UnitPart part);
   // For a large value whose home is elsewhere.
+  bool EarnsCopy(const UnitPart& missed, const Placement& placement) const;
   void KeepIfHot(const Piece& unit, const Bytes& bytes);
   Future<PeerAnswer> AskHome(const Placement& home, Question question);
   // The home's answer, unless that is late and the store gives the piece sooner.

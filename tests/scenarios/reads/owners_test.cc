@@ -27,7 +27,12 @@ class OwnersTest : public testing::Test {
             .zone = std::move(zone)};
   }
 
-  OwnersTest() { WriteAll(); }
+  explicit OwnersTest(NodeOptions node = SmallNode())
+      : cluster_({.nodes = 6,
+                  .settings = {.retention = 1s, .checkpoint_interval = 1h},
+                  .node = std::move(node)}) {
+    WriteAll();
+  }
 
   void PutAll() {
     for (int first = 0; first < kKeys; first += 100) {
@@ -84,8 +89,7 @@ class OwnersTest : public testing::Test {
     throw std::invalid_argument("no such counter");
   }
 
-  TestCluster cluster_{
-      {.nodes = 6, .settings = {.retention = 1s, .checkpoint_interval = 1h}, .node = SmallNode()}};
+  TestCluster cluster_;
   std::map<std::string, std::string> values_;
 };
 
@@ -107,6 +111,34 @@ TEST_F(OwnersTest, NewTablesAreCopiedOnceForAllNodes) {
   EXPECT_GT(copied, 0);
   // The leader, which owns nothing, reads indexes and so copies its share of those.
   EXPECT_LT(copied, (written() - written_before) * 3 / 2);
+}
+
+class StrayReads : public OwnersTest {
+ protected:
+  // A unit is a whole table, and a block is one row.
+  static NodeOptions WithLargeUnits() {
+    NodeOptions node = SmallNode();
+    node.storage.block_bytes = 400;
+    node.disk_unit_bytes = 16 * kKiB;
+    node.cache_bytes = 1 * kMiB;
+    return node;
+  }
+
+  StrayReads() : OwnersTest(WithLargeUnits()) {}
+
+  uint64_t CopiedForReadingEvery(int stride) {
+    const uint64_t before = CounterValue("cache_copied_bytes");
+    for (int key = 0; key < kKeys; key += stride) {
+      EXPECT_EQ(cluster_.follower().Get(KeyOf(key)), values_[KeyOf(key)]);
+    }
+    cluster_.RunFor(5s);
+    return CounterValue("cache_copied_bytes") - before;
+  }
+};
+
+TEST_F(StrayReads, FillSpareRoomOnlyAsTheyAddUp) {
+  const uint64_t for_few = CopiedForReadingEvery(15);
+  EXPECT_LT(for_few, CopiedForReadingEvery(1));
 }
 
 TEST_F(OwnersTest, AFrozenOwnerCostsOnlyTimeAndItsRangesMoveOn) {
