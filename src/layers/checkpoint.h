@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <span>
 #include <utility>
@@ -23,8 +24,9 @@ class Checkpoint {
   // Loads into the cache, for a bounded time, what readers of `previous` are about to need from
   // this checkpoint's new tables. If there is much to load, it begins at a random time within
   // `leisure`, so that nodes do not all slow down at once. False if it ran out of time, or the
-  // store failed. It may then be called again.
-  Task<bool> Warm(const Checkpoint& previous, Duration leisure = {}) const;
+  // store failed. It may then be called again. Its time ends as soon as `pressed` says so.
+  Task<bool> Warm(const Checkpoint& previous, Duration leisure = {},
+                  std::function<bool()> pressed = nullptr) const;
   // The part of Warm that needs no store.
   void InheritHashIndexes(const Checkpoint& previous) const;
   // Loads the hash indexes that it lacks, newest first, as far as half the memory cache holds them.

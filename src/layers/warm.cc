@@ -24,6 +24,7 @@ constexpr Duration kTimeForDisk = 3s;
 // A MiB of new tables takes a node under a hundredth of this to warm.
 constexpr Duration kSpreadForAMiB = 10ms;
 constexpr Duration kLongestSpread = 1s;
+constexpr Duration kPressLookInterval = 50ms;
 constexpr uint64_t kLeastBudgetBytes = 4 * kMiB;
 
 // Newest first, since reads look there first.
@@ -208,7 +209,14 @@ Task<> Checkpoint::LoadIndexes() const {
   indexed_ = !succeeded_;
 }
 
-Task<bool> Checkpoint::Warm(const Checkpoint& previous, Duration leisure) const {
+Task<bool> Checkpoint::Warm(const Checkpoint& previous, Duration leisure,
+                            std::function<bool()> pressed) const {
+  const auto unless_pressed = [&pressed](Instant end) {
+    return [&pressed, end] {
+      if (!pressed) return end;
+      return pressed() ? kLongAgo : std::min(end, Now() + kPressLookInterval);
+    };
+  };
   std::vector<const TableInfo*> tables = NewTables(manifest_.tree, previous.manifest_.tree);
   std::erase_if(tables, [this](auto* table) { return IsLeftToOthers(*storage_.cache, *table); });
   uint64_t bytes = 0;
@@ -217,22 +225,22 @@ Task<bool> Checkpoint::Warm(const Checkpoint& previous, Duration leisure) const 
       std::min({leisure, kLongestSpread, kSpreadForAMiB * static_cast<int64_t>(bytes / kMiB)});
   const Instant begin = Now() + (spread > 0s ? Jitter(spread) : 0s);
   // The disk comes first. A read of an index block that is not there yet would hurry the copies.
-  const Status on_disk =
-      co_await Within(Now() + kTimeForDisk, WarmDisk(*storage_.cache, Whole(tables)));
-  if (Now() < begin) co_await SleepUntil(begin);
+  const Status on_disk = co_await Within(unless_pressed(Now() + kTimeForDisk),
+                                         WarmDisk(*storage_.cache, Whole(tables)));
+  if (Now() < unless_pressed(begin)()) co_await SleepUntil(begin);
   InheritHashIndexes(previous);
   const Instant deadline = Now() + kTimeForMemory;
   const absl::flat_hash_set<const TableInfo*> is_new(tables.begin(), tables.end());
   std::vector<const OpenTable*> to_index = TablesToIndex();
   std::erase_if(to_index, [&](const OpenTable* table) { return !is_new.contains(&table->info()); });
-  const Status indexed =
-      co_await Within(deadline, IndexAll(storage_, std::move(to_index), succeeded_));
+  const Status indexed = co_await Within(unless_pressed(deadline),
+                                         IndexAll(storage_, std::move(to_index), succeeded_));
   // The budget follows what the cache holds, so warming cannot evict most of it, and an idle node
   // does little.
   Warmer warmer(*storage_.cache, tables,
                 std::max<uint64_t>(storage_.cache->memory_bytes() / 4, kLeastBudgetBytes));
   Status in_memory = indexed;
-  if (Now() < deadline) in_memory = co_await Within(deadline, warmer.WarmIndexes());
+  if (Now() < deadline) in_memory = co_await Within(unless_pressed(deadline), warmer.WarmIndexes());
   co_return on_disk.ok() && !indexed.Is(ErrorCode::kUnavailable) &&
       !in_memory.Is(ErrorCode::kUnavailable);
 }

@@ -168,5 +168,20 @@ TEST(Warm, GivesADiskCacheNearlyHalfTheTimeThatTheOlderCheckpointIsKept) {
   EXPECT_LT(Now() - start, 5s);
 }
 
+TEST(Warm, StopsWaitingOnceItIsPressed) {
+  TestLayers test;
+  const auto cache = CacheWithDisk(test.storage());
+  test.storage().cache = cache.get();
+  const ViewPtr empty = test.MakeView({});
+  const ViewPtr view = test.MakeView({NumberedRows(10, Timestamp{1})});
+  test.objects().SetStalled(true);
+
+  const Instant pressed_at = Now() + 500ms;
+  const auto pressed = [&] { return Now() >= pressed_at; };
+  EXPECT_FALSE(test.box().Run(view->checkpoint->Warm(*empty->checkpoint, {}, pressed)));
+  EXPECT_GE(Now(), pressed_at);
+  EXPECT_LT(Now(), pressed_at + 100ms);
+}
+
 }  // namespace
 }  // namespace varve

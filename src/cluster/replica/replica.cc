@@ -366,7 +366,10 @@ Future<Result<CheckpointPtr>> Replica::Load(CheckpointRef ref, bool warm) {
   if (warm) {
     // The leader's next job waits for its pickup.
     const Duration gathered = view_.leading ? 0s : view_.applied_ts() - view_.checkpoint->cut_ts();
-    warming = {&views_, tuning_.ingest_bytes, gathered / kLeisuresInIngest};
+    // A leader slows writes from halfway through the room, and a follower stops at its end.
+    const size_t room = tuning_.ingest_bytes - tuning_.generation_bytes;
+    const size_t pressing = tuning_.generation_bytes + (room / (view_.leading ? 4 : 2));
+    warming = {&views_, tuning_.ingest_bytes, pressing, gathered / kLeisuresInIngest};
   }
   return RunOn(*environment_.flush, [storage = environment_.storage, ref, warming,
                                      prepared = std::move(prepared_), previous = view_.checkpoint] {

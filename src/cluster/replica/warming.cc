@@ -27,7 +27,10 @@ Task<bool> ShouldPutOff(const Checkpoint& previous, Warming warming, Timestamp f
 
 Task<> WarmForPickup(const Checkpoint& next, const Checkpoint& previous, Warming warming) {
   PAUSE_POINT("pickup.warming");
-  if (co_await next.Warm(previous, warming.leisure)) co_return;
+  const auto pressed = [&warming] {
+    return warming.views->Load()->ingest_bytes() > warming.pressing_ingest_bytes;
+  };
+  if (co_await next.Warm(previous, warming.leisure, pressed)) co_return;
   // Only the first failure counts, since on a slow store every batch takes longer than the wait.
   const Timestamp failed_at = warming.views->Load()->EstimateTime(Now()).ts;
   if (!co_await ShouldPutOff(previous, warming, failed_at)) co_return;

@@ -9,6 +9,8 @@ namespace varve {
 struct Warming {
   const ViewCell* views = nullptr;  // The node's.
   size_t most_ingest_bytes = 0;
+  // With more ingest than this, a pickup waits for no warming. Writes would soon wait for it.
+  size_t pressing_ingest_bytes = 0;
   Duration leisure{};  // As for Checkpoint::Warm.
 };
 
