@@ -83,11 +83,11 @@ groups:
           summary: The leader cannot write tables.
           description: Check the store's space and permissions.
       - alert: VarveIngestNearlyFull
-        expr: varve_ingest_bytes > 500e6
+        expr: varve_ingest_bytes > 650e6
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Writes outrun checkpoints. They are being slowed, and will be held at 640 MiB.
+          summary: Writes outrun checkpoints. They are being slowed, and will be held at 896 MiB.
           description: Slow the writers, or give the leader more cores or store bandwidth.
       - alert: VarveWritesShed
         expr: increase(varve_shed_writes[5m]) > 0

@@ -54,8 +54,9 @@ struct BudgetTuning {
 // Bounds and pacing of the protocol. A bad value may cost time, but never a right answer. The
 // simulator varies them all, over the ranges in sim/run/draw_tuning.cc.
 struct Tuning {
-  // A batch larger than this is split over several records.
-  size_t record_bytes = 1 * kMiB;
+  // A batch larger than this is split over several records. A store 30 ms away confirms about 70 a
+  // second, so this bounds the writes. See journal/heavy-writes.md.
+  size_t record_bytes = 4 * kMiB;
   // So many creates may be under way, and as many more records waiting for their looks.
   size_t records_in_flight = 16;
   // The least time between two records, unless the first was full. Large clusters multiply it.
@@ -64,7 +65,7 @@ struct Tuning {
   // The leader cuts early when the open generation reaches the first size. It slows writes as all
   // of ingest nears the second, which must be the larger, and holds them there.
   size_t generation_bytes = 256 * kMiB;
-  size_t ingest_bytes = 640 * kMiB;
+  size_t ingest_bytes = 896 * kMiB;
   // While ingest grows faster than this, flushes and compactions use several threads.
   size_t hurry_bytes_per_second = 64 * kMiB;
 

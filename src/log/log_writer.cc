@@ -14,6 +14,8 @@ namespace {
 Counter records_written("log_records", "Log records that this node has written as leader");
 Counter bytes_written("log_written_bytes", "Bytes of the log records that this node has written");
 
+constexpr size_t kLargeRecordBytes = 512 * kKiB;
+
 Backoff RetryPauses() { return {2ms, 250ms}; }
 
 Task<Bytes> SealCompressed(ClusterId cluster, Record record) {
@@ -147,7 +149,8 @@ void LogWriter::SendWaiting() {
 // Large records mean heavy writes. The protocol thread is then the bottleneck, and most of its work
 // is copying their bytes.
 Task<Bytes> LogWriter::Seal(const Record& record) const {
-  if (options_.background == nullptr || record.bytes() < options_.record_bytes / 2) {
+  if (options_.background == nullptr ||
+      record.bytes() < std::min(options_.record_bytes / 2, kLargeRecordBytes)) {
     co_return SealRecord(cluster_, options_.compresses() ? Compressed(record) : record);
   }
   REACHED("log.sealed_in_background");

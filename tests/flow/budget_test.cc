@@ -34,7 +34,7 @@ ByChore<double> Shares(Budget& budget, const ByChore<Duration>& steps) {
 TEST(Budget, HasNoLimitOnceWritersCouldWaitAndSaysWhy) {
   for (const auto& [demand, reason] :
        {std::pair<Demand, std::string_view>{{.inflow_bytes_per_second = 65 * kMiB}, "load"},
-        {{.ingest_bytes = 448 * kMiB}, "ingest"},
+        {{.ingest_bytes = 576 * kMiB}, "ingest"},
         {{.flush_intervals = 0.5}, "interval"},
         {{.runs_share = 2}, "runs"},
         {{.needs_room = true}, "room"},

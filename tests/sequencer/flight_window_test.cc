@@ -33,7 +33,7 @@ TEST(FlightWindow, HoldsAFewBatchesAtFirstAndAnyNumberOnAWideLink) {
   EXPECT_EQ(flights.size(), 4);
   for (const auto& flight : flights) window.OnStored(flight, 150ms);
 
-  for (int round = 0; round < 5; ++round) Round(window, 150ms);
+  for (int round = 0; round < 7; ++round) Round(window, 150ms);
   window.OnSent(kGiB);
   EXPECT_TRUE(window.has_room());
 }
