@@ -247,3 +247,9 @@ Far it took 42.4, 42.4 and 43.5, against 42.0 and 42.9 in two runs. That is with
 2. Trace a write's 140 ms, request by request, and the 1 s tail with `durability deputies`.
 3. Give the leader no clients, as Varve's own clients already do, and find what its sharing thread does with 0.37 of a core.
 4. Repeat on separate machines, where the generator's 7 cores and the shared disk drop out. Near, at full size, was not run either.
+
+## Sixteen machines again, with owners
+
+The last run on separate machines failed 5.5% of writes, with the tunnels full of peers' copies. Ranges now have owners, who also compact them, and reads are routed.
+Do the failures end, and is `LATEST` within 2 and 3 times the floor? And does `durability deputies` keep every acknowledged write through real power cuts, which one machine cannot make?
+It takes the same 31 machines to compare with the last run.
