@@ -85,4 +85,8 @@ The audit first failed in this mode, on MinIO. It never found a lost write or a 
 | No backup was finished | The recorder did not let a backup use a disk with no journal, unless the store was a directory too. The mode had no part in it. |
 | Reads by date got `LAGGING` while the store was stopped, or just after | The checker was wrong. It took a log that goes on to be dated, though the manual says that dates wait for the store. It now judges such a date once the node has applied a batch from after the stop, as it does in any other mode. |
 | Followers refused reads for 2 s after a failover | [They waited for locked records](bugs/read-ahead-waits-beyond-a-seal.md). |
-| In its very first run, on an overloaded machine, a failover took 6 s and three dates were refused | Not traced, and not seen again |
+| Dates from just before a kill of every node got `ERR` | [Nothing dates a recovered tail](bugs/recovered-tail-blames-the-clocks.md). The checker now allows that for the 0.25 s before such a kill. |
+| In its very first run, on an overloaded machine, a failover took 6 s | Not traced |
+
+Of six runs after the backups were mended, four passed. The other two showed the last of the stopped store's dates, the locked records and the recovered dates.
+`make audit-durable` runs it. It is not in CI, since it has not yet passed three times running. It would fit there if the two fault stages followed each other and left it five cores.

@@ -1,6 +1,6 @@
 # Fresh seeds that fail since the durable panel
 
-State: mostly fixed. Three rare refusals are open.
+State: mostly fixed. Four rare refusals are open.
 
 Cost: none yet
 
@@ -32,10 +32,11 @@ The nine examples were traced. The other seeds were not run again, since a chang
 | 54234827, 837174143 | [Held batches overflowed each new link](held-batches-overflow-a-new-link.md) |
 | 54233659 | [Deletes of expired keys took room in the queue](expired-keys-fill-the-queue.md) |
 
-These are open. Each was seen once, and none gave a wrong answer.
+These are open. None gave a wrong answer.
 
 | Seed | What happens |
 | --- | --- |
 | 394223932 | One candidate's claim replaces another's, and it then loses at the door. The other would claim again at once, but is killed, so the first waits a lease. The checker takes the claim that stands for the one that was awaited, and so does not see that the kill excuses the wait. |
-| 631415583, with `--failing-minio` | A scan follows reads that have used up their connection's patience, and is at once refused with "did not answer in time", though it awaits no fetch. It seems to be cut off on its way to the thread for scans. |
+| 631415583, and 536755916 at 497ee029, with `--failing-minio` | A scan follows reads that have used up their connection's patience, and is at once refused with "did not answer in time", though it awaits no fetch. It seems to be cut off on its way to the thread for scans. |
 | 774952806 at 6a8b6483, with `--durable` | With a backlog of 174 bytes and relays, a split of 46 ms comes just as a follower's client sends `CHECKPOINT`. The follower jumps to that checkpoint, and answers `UNKNOWN`. It had probably lost its relay, which the checker takes for no excuse. |
+| 536756045 at 497ee029, with `--failing-minio` | Creates fail, and candidates cut three elections short in a row. Two writes get `UNKNOWN`, and the excuses cover only 2.4 s of their 3.5. Not traced further. |

@@ -7,6 +7,7 @@ from audit.checker.causes import AFTERMATH
 from audit.checker.order import Order
 from audit.checker.stalls import STORE
 from audit.checker.timeline import SEEN_WITHIN, STALENESS, Timeline
+from audit.record import Settings
 
 # Timestamps keep within this many seconds of the date.
 TOLERANCE = 1
@@ -16,14 +17,18 @@ GRAIN = 0.01
 SETTLING = 2
 # A leader with a wrong clock goes by the other nodes' this soon.
 CORRECTED_WITHIN = 2.5
+# With `durability deputies`, a write reaches the store this long after its seats.
+ON_SEATS_ALONE = 0.25
 
 
 class Dates:
-    def __init__(self, timeline: Timeline, order: Order) -> None:
+    def __init__(self, timeline: Timeline, order: Order, settings: Settings) -> None:
         (wall,) = timeline.events("wall")
         self._offset = float(wall.offset)
         self._timeline = timeline
         self._order = order
+        downs = timeline.events("down") if settings.durability == "deputies" else []
+        self._crashes = [down for down in downs if len(down.nodes) == settings.nodes]
         exits = timeline.events("exit")
         # From the start to the end of each process whose clock was wrong.
         starts = [start for start in timeline.events("start") if start.clock_error]
@@ -97,6 +102,15 @@ class Dates:
             for term in self._timeline.terms[1:]
         )
 
+    def _recovered(self, time: float) -> bool:
+        """Whether the writes of that time may have come back from the seats' disks alone."""
+        lost = self._timeline.stalls.lost
+        return any(
+            0 <= crash.start - time <= STALENESS
+            and crash.began - time - lost(time, crash.start, self._processes) <= ON_SEATS_ALONE
+            for crash in self._crashes
+        )
+
     def age_in_doubt(self, earliest: float, latest: float) -> bool:
         """Whether to leave out such a write could make an age that ends in that time too old."""
         return self._unlogged(latest - STALENESS + 2 * TOLERANCE, earliest - 2 * TOLERANCE)
@@ -106,4 +120,5 @@ class Dates:
         time = self.time(ts)
         unsure = self.in_doubt(time) or self.disputed(time) or self._uncorrected(time)
         unsure = unsure or self._probed_late(time) or self._unlogged(time, time)
+        unsure = unsure or self._recovered(time)
         return asked_at < self.outvoted and not unsure

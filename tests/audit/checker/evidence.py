@@ -59,7 +59,7 @@ class Evidence:
 
     @cached_property
     def dates(self) -> Dates:
-        return Dates(self.timeline, self.order)
+        return Dates(self.timeline, self.order, self.settings)
 
     def answered(self, *names: str) -> list[Request]:
         return [r for r in self.requests if r.args[0] in names and not r.error]
