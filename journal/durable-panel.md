@@ -76,7 +76,7 @@ In one run of that script on a very busy machine, the store was stopped for 25 s
 
 ## Under faults
 
-With `--deputies 2 --durability deputies`, the fault run kept all 28 promises in each of five runs: four on a directory, where a power cut of the store's disk is among the faults, and one on MinIO.
+With `--deputies 2 --durability deputies`, the fault run kept all 28 promises in each of five runs: four on a directory, where a power cut of the store's disk is among the faults, and one on MinIO. CI has the one on a directory.
 
 The audit first failed in this mode, on MinIO. It never found a lost write or a wrong answer.
 

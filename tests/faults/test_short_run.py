@@ -35,6 +35,13 @@ def test_promises_hold_through_every_kind_of_fault(command, deputies):
     assert subprocess.run([*command, "--deputies", deputies], timeout=900).returncode == 0
 
 
+# Only a directory's power can be cut.
+@pytest.mark.skipif(ON_S3, reason="it runs on a directory")
+def test_promises_hold_with_a_durable_panel(command):
+    durable = ["--deputies", "2", "--durability", "deputies"]
+    assert subprocess.run([*command, *durable], timeout=900).returncode == 0
+
+
 def test_a_read_that_trips_over_collection_is_caught(command):
     if not CHECK_BUILD.exists():
         lacks("`make build-check`")
