@@ -1,6 +1,7 @@
 // The parts of compactions: what a leader orders, and what an owner replies.
 #include "compaction/part_messages.h"
 #include "compaction/write_part.h"
+#include "tests/fuzz/sample_rows.h"
 #include "tests/fuzz/target.h"
 #include "tests/layers/test_layers.h"
 
@@ -8,17 +9,6 @@ namespace varve::fuzz {
 namespace {
 
 constexpr StorageTuning kTiny{.block_bytes = 64, .table_bytes = 256, .large_value_bytes = 100};
-
-// Versions of a few keys, with deletes and a large value.
-TestRows SampleRows(int64_t after_ts) {
-  TestRows rows;
-  for (int i = 1; i <= 9; ++i) {
-    rows.push_back({fmt::format("k{}", i * i % 7), Timestamp{after_ts + i},
-                    i % 4 == 0 ? RowKind::kDelete : RowKind::kInline,
-                    std::string(i % 4 == 0 ? 0 : 12 * i, 'v')});
-  }
-  return rows;
-}
 
 // Stores two runs, and gives the order to merge them.
 PartOrder SampleOrder(TestLayers& layers) {

@@ -4,6 +4,7 @@
 #include "table/blob.h"
 #include "table/block.h"
 #include "table/hash_index_reader.h"
+#include "tests/fuzz/sample_rows.h"
 #include "tests/fuzz/target.h"
 #include "tests/layers/test_layers.h"
 
@@ -16,17 +17,6 @@ constexpr StorageTuning kTiny{.block_bytes = 64,
                               .page_steps = 5,
                               .skip_rows = 2};
 constexpr ObjectId kId{Timestamp{1}, 1000};
-
-// Several versions of a few keys, with deletes, a value that compresses and one that is large.
-TestRows SampleRows(int64_t after_ts) {
-  TestRows rows;
-  for (int i = 1; i <= 9; ++i) {
-    rows.push_back({fmt::format("k{}", i * i % 7), Timestamp{after_ts + i},
-                    i % 4 == 0 ? RowKind::kDelete : RowKind::kInline,
-                    std::string(i % 4 == 0 ? 0 : 12 * i, 'v')});
-  }
-  return rows;
-}
 
 bool ScanAll(TestLayers& layers, const ViewPtr& view, Timestamp ts, RangeQuery query) {
   for (std::optional<std::string> last;;) {
