@@ -100,6 +100,8 @@ struct RelayTuning {
   Duration calm_time = 2s;
   // or else after this, in case it was other traffic that filled the link.
   Duration longest_narrowing = 10min;
+  // Or after this if only probes showed it, unless they then queue again within this time.
+  Duration first_narrowing = 3s;
 };
 
 }  // namespace varve

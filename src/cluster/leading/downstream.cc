@@ -113,8 +113,8 @@ void Downstream::Broadcast(const Pushed& pushed) {
 
 void Downstream::Pace(size_t bytes) {
   for (Peer& peer : peers_) PacePushes(peer);
-  const bool link_is_full = (full_since_ && narrow_at_ >= *full_since_) || Queues();
-  if (fan_out_.OnRecord(Now(), bytes, tree_.size(), link_is_full)) membership_.Notify();
+  const FanOut::Signs signs{full_since_ && narrow_at_ >= *full_since_, Queues()};
+  if (fan_out_.OnRecord(Now(), bytes, tree_.size(), signs)) membership_.Notify();
 }
 
 LeaderTime Downstream::TimeAt(Instant instant) const {

@@ -12,19 +12,25 @@ constexpr Duration kFadeTime = 250ms;
 }  // namespace
 
 // Relays empty the link, so that cannot show when they are no longer needed. The log's rate can.
-bool FanOut::OnRecord(Instant now, size_t bytes, size_t followers, bool link_is_full) {
+bool FanOut::OnRecord(Instant now, size_t bytes, size_t followers, Signs signs) {
   const Duration passed = Elapsed(std::exchange(recorded_at_, now), now);
   recent_bytes_ = recent_bytes_ * std::exp(-1.0 * passed / kFadeTime) + static_cast<double>(bytes);
   const double pushed =
       recent_bytes_ * (1.0s / kFadeTime) * static_cast<double>(std::min(followers, most_));
-  link_is_full |= pushed > static_cast<double>(tuning_.most_pushed_bytes_per_second);
+  const bool surely_full =
+      signs.links_stay_full || pushed > static_cast<double>(tuning_.most_pushed_bytes_per_second);
+  const bool link_is_full = surely_full || signs.probes_queue;
+  if (!narrow_) on_trial_ = now >= widened_at_ + tuning_.first_narrowing;
+  on_trial_ &= !surely_full;
   if (link_is_full) {
     filling_bytes_ = std::max(narrow_ ? filling_bytes_ : 0, recent_bytes_);
     full_at_ = now;
   }
   if (link_is_full || recent_bytes_ > filling_bytes_ / 2) heavy_at_ = now;
-  const bool narrow = (narrow_ || link_is_full) && now < heavy_at_ + tuning_.calm_time &&
-                      now < full_at_ + tuning_.longest_narrowing;
+  const Duration longest = on_trial_ ? tuning_.first_narrowing : tuning_.longest_narrowing;
+  const bool narrow =
+      (narrow_ || link_is_full) && now < heavy_at_ + tuning_.calm_time && now < full_at_ + longest;
+  if (narrow_ && !narrow) widened_at_ = now;
   return std::exchange(narrow_, narrow) != narrow;
 }
 

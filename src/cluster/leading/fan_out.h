@@ -9,10 +9,16 @@ namespace varve {
 // about the square root of their number, which gives each relay as much to send as itself.
 class FanOut {
  public:
+  struct Signs {
+    bool links_stay_full = false;
+    // Followers that stall together report that too.
+    bool probes_queue = false;
+  };
+
   explicit FanOut(const Tuning& tuning) : most_(tuning.fan_out), tuning_(tuning.relays) {}
 
   // Call for each record. Says whether For has changed.
-  bool OnRecord(Instant now, size_t bytes, size_t followers, bool link_is_full);
+  bool OnRecord(Instant now, size_t bytes, size_t followers, Signs signs);
   size_t For(size_t followers) const;
 
  private:
@@ -24,7 +30,9 @@ class FanOut {
   Instant recorded_at_ = kLongAgo;
   Instant full_at_ = kLongAgo;
   Instant heavy_at_ = kLongAgo;  // When the log last ran at over half of the rate that filled it.
+  Instant widened_at_ = kLongAgo;
   bool narrow_ = false;
+  bool on_trial_ = false;  // Only probes have shown a full link, and only once.
 };
 
 }  // namespace varve
