@@ -12,8 +12,10 @@ constexpr Timestamp kUntil{100};
 constexpr Timestamp kNow{200};
 
 Change Write(int64_t version, int64_t expiry = 0, int64_t old_expiry = 0) {
-  return {"k", "", {version}, {}, {expiry}, {old_expiry}};
+  return {"k", "", {version}, "", {expiry}, {old_expiry}};
 }
+
+Change Insert(int64_t version) { return {"k", "", {version}}; }
 
 Change Delete(int64_t version, int64_t old_expiry = 0) {
   return {"k", std::nullopt, {version}, "", {}, {old_expiry}};
@@ -31,19 +33,19 @@ std::optional<Remedy> Judge(std::initializer_list<Change> changes, Value old, Va
 TEST(TouchedKeys, UndoWritesUpToTheEndOfTheSpan) {
   EXPECT_EQ(Judge({Write(100)}, "good", "bad"), Remedy::kPut);
   EXPECT_EQ(Judge({Write(50), Delete(60)}, "", std::nullopt), Remedy::kPut);
-  EXPECT_EQ(Judge({Write(50)}, std::nullopt, ""), Remedy::kDelete);
+  EXPECT_EQ(Judge({Insert(50)}, std::nullopt, ""), Remedy::kDelete);
   EXPECT_EQ(Judge({Write(101)}, "good", "later"), std::nullopt);
 }
 
 TEST(TouchedKeys, LeaveAKeyThatWasWrittenAgainEvenToTheSameValue) {
   EXPECT_EQ(Judge({Write(50), Write(101)}, "good", "bad"), Remedy::kLeave);
   EXPECT_EQ(Judge({Write(50), Delete(101)}, "good", std::nullopt), Remedy::kLeave);
-  EXPECT_EQ(Judge({Delete(50), Write(150), Delete(160)}, "good", std::nullopt), Remedy::kLeave);
+  EXPECT_EQ(Judge({Delete(50), Insert(150), Delete(160)}, "good", std::nullopt), Remedy::kLeave);
 }
 
 TEST(TouchedKeys, ASecondRunFindsNothingToDo) {
   EXPECT_EQ(Judge({Write(50, 0, 900), Write(150, 900)}, "good", "good"), Remedy::kNone);
-  EXPECT_EQ(Judge({Write(50), Delete(150)}, std::nullopt, std::nullopt), Remedy::kNone);
+  EXPECT_EQ(Judge({Insert(50), Delete(150)}, std::nullopt, std::nullopt), Remedy::kNone);
 }
 
 TEST(TouchedKeys, AChangeOfExpiryAloneIsUndone) {
@@ -61,6 +63,8 @@ TEST(TouchedKeys, AnExpiryIsNobodysWrite) {
 TEST(TouchedKeys, AValueThatWouldHaveExpiredDoesNotComeBack) {
   EXPECT_EQ(Judge({Write(50, 0, 200)}, "good", "bad"), Remedy::kDelete);
   EXPECT_EQ(Judge({Delete(50, 200)}, "good", std::nullopt), Remedy::kNone);
+  EXPECT_EQ(Judge({Delete(41, 40), Insert(50)}, "good", "bad"), Remedy::kDelete);
+  EXPECT_EQ(Judge({Delete(41, 40), Insert(50), Delete(60)}, "good", std::nullopt), Remedy::kNone);
 }
 
 }  // namespace

@@ -12,7 +12,9 @@ void TouchedKeys::Add(const client::Change& change) {
   auto found = keys_.find(absl::string_view(change.key.data(), change.key.size()));
   if (found == keys_.end()) {
     if (change.version > until_) return;
-    found = keys_.emplace(change.key, TouchedKey{change.old_expires_ts}).first;
+    // If it had no row, any value from before the span has expired and been cleared away.
+    const Timestamp old_end = change.old ? change.old_expires_ts : change.version;
+    found = keys_.emplace(change.key, TouchedKey{old_end}).first;
   }
   found->second.expires_ts = change.expires_ts;
   found->second.version = change.version;

@@ -13,7 +13,8 @@
 namespace varve {
 
 struct TouchedKey {
-  // Of the value before the span, and of the newest. Zero for never.
+  // Of the value before the span, and of the newest. Zero for never. If the first has passed, it
+  // may be later than the true one.
   Timestamp old_expires_ts;
   Timestamp expires_ts;
   Timestamp version;  // Of the newest write or delete.

@@ -133,3 +133,11 @@ def test_no_write_is_lost_though_it_and_the_leader_are_killed(start_cluster):
         assert value == sent.get(key) or (value == b"good" and key not in acknowledged)
     assert left(varve(*command)).keys() == {k.decode() for k in keys if found[k] != b"good"}
     assert cluster.leader().call("CURSOR", "LIST") == []
+
+
+def test_a_value_that_expired_in_the_span_does_not_come_back(lone):
+    to = lone.call("PUT", "lock", "old", "PX", 50)
+    wait_until(lambda: lone.call("CHANGES", to)[1], "the key's delete")
+    lone.call("PUT", "lock", "bad")
+    revert(lone, "--to", to, "--yes")
+    assert rows(lone) == {}
