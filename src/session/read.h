@@ -104,9 +104,10 @@ class Read : public boost::intrusive::list_base_hook<> {
   uint64_t fetched_bytes_ = 0;  // Of the values of keys that this try has waited for, and got.
   size_t keys_done_ = 0;        // No key before this one lacks its entry.
   ReadRequest request_;
-  bool lone_ = false;    // Its client sends one read at a time.
-  bool spared_ = false;  // It is not to be shed, even if its client keeps sending.
-  bool shed_ = false;    // This try may not wait for the store.
+  bool lone_ = false;     // Its client sends one read at a time.
+  bool spared_ = false;   // It is not to be shed, even if its client keeps sending.
+  bool shed_ = false;     // This try may not wait for the store.
+  bool untried_ = false;  // Nor may this one, since its connection has no patience left.
   // A later write of its connection has been submitted, which it must not see. So it reads at
   // `kept_ts_`, or where `place_` says.
   bool overtaken_ = false;

@@ -374,7 +374,8 @@ void ReadPipeline::Continue(Read& read) {
 
 Task<> ReadPipeline::Fetch(Read& read) {
   Read::Refusal refusal = read.shed_ ? Shed : nullptr;
-  if (patience_.For(ReadPatience::kFetch, Now()) == 0s) refusal = NotTried;
+  read.untried_ = patience_.For(ReadPatience::kFetch, Now()) == 0s;
+  if (read.untried_) refusal = NotTried;
   // A read that runs ahead stays on the serving thread, which is no place for a filter.
   const auto* range = std::get_if<RangeQuery>(&read.query);
   if (read.own_room_ && range != nullptr && range->filter) {
@@ -478,6 +479,8 @@ void ReadPipeline::CheckTime(Instant now) {
   const Turn turn = *turn_;
   Instant deadline = turn.began + turn.to_catch_up;
   if (turn.opened) deadline = std::min(*turn.opened + turn.to_fetch, turn.began + kRequestTimeout);
+  // It keeps to memory, and so needs no patience, though it may take several turns.
+  if (running && read.untried_) deadline = turn.began + kRequestTimeout;
   if (running) {
     const uint64_t bytes = read.transfer_bytes() + read.keys.size() * ReadBudget::kRowBytes;
     deadline =

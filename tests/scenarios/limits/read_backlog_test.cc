@@ -71,6 +71,20 @@ TEST_F(ReadBacklog, IsForgottenByAReadThatFirstWaitsForItsTimestamp) {
   EXPECT_EQ(later.get().substr(0, 20), value_.substr(0, 20));
 }
 
+TEST_F(ReadBacklog, ThatWaitedInVainLetsAScanOfMemoryTakeSeveralTurns) {
+  TestClient client = cluster_.AddNode().Connect();
+  for (int i = 0; i < 200; ++i) cluster_.Put(fmt::format("memory/{}", i), std::string(3000, 'm'));
+  SimStore::Trap stuck(cluster_.store(), {StoreOp::kGet, "blobs/"}, Fate::kHold);
+  auto answers = Send(client);
+  cluster_.RunFor(kRequestTimeout + 700ms);
+  // It is opened once the reads before it have used up the patience.
+  const Result<Page> page = client.Range(cluster_.Put("now", "") + 500ms,
+                                         {.range = {.lower = Bound{"memory/"}}, .limit = 200});
+  ASSERT_EQ(Outcome(page), "OK");
+  EXPECT_EQ(page->rows.size(), 200);
+  EXPECT_EQ(answers.back().get(), "UNAVAILABLE");
+}
+
 TEST_F(ReadBacklog, IsNotFailedForItsLength) {
   TestClient client = cluster_.AddNode().Connect();
   SetStoreLatency(cluster_, 400ms);
