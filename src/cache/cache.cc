@@ -31,7 +31,9 @@ class TieredCache : public Cache {
         peers_(units ? options.peers : PeerAccess(), tuning_) {
     PieceServer::Source source;
     if (units) {
-      disk_ = std::make_unique<UnitTier>(store, std::move(units), options.disk_unit_bytes, peers_,
+      auto banning = std::make_unique<BanningUnits>(std::move(units));
+      units_ = banning.get();
+      disk_ = std::make_unique<UnitTier>(store, std::move(banning), options.disk_unit_bytes, peers_,
                                          tuning_);
       source = [this](Question question) { return Answer(std::move(question)); };
     }
@@ -59,6 +61,11 @@ class TieredCache : public Cache {
   Task<Result<Bytes>> Refetch(Piece piece) override {
     if (disk_) disk_->Discard(piece);
     return FetchPiece(store_, piece, Lane::kClient);
+  }
+
+  Task<> Scrub(Ban ban) override {
+    memory_.Drop([&ban](const PieceKey& key) { return ban(key.kind, key.object); });
+    if (units_ != nullptr) co_await units_->Enforce(std::move(ban));
   }
 
   void Keep(ObjectId table, const Bytes& bytes) override {
@@ -166,6 +173,7 @@ class TieredCache : public Cache {
   Peers peers_;
   RecordCache records_{store_, memory_, peers_, tuning_};
   std::unique_ptr<UnitTier> disk_;  // May be null.
+  BanningUnits* units_ = nullptr;   // Its own.
   std::optional<PieceServer> server_;
   std::atomic<bool> stocking_ = false;
 };

@@ -11,6 +11,7 @@
 #include "cache/pieces/options.h"
 #include "cache/pieces/owned_range.h"
 #include "cache/pieces/piece.h"
+#include "cache/pieces/unit_ban.h"
 #include "store/object_id.h"
 #include "store/store.h"
 
@@ -53,6 +54,10 @@ class Cache {
   virtual Task<Result<Bytes>> ReadStored(Piece piece, Lane lane) = 0;
   // For stored bytes that failed their check: drops the cached copies, and reads the store's.
   virtual Task<Result<Bytes>> Refetch(Piece piece) = 0;
+
+  // Drops every piece of the objects that are banned, and keeps them off the disk from then on. It
+  // looks at all that is cached, so call it on a background executor, and one call at a time.
+  virtual Task<> Scrub(Ban ban) = 0;
 
   // The next eight do nothing without a disk cache.
   // Takes a table that this node has just written, so that it need not fetch it back.

@@ -38,6 +38,9 @@ Task<Result<TreeEdit>> WriteRuns(Job job, std::optional<StorageTuning> tuning,
   const auto note_row = [&](const RowView& row) -> Status {
     const uint64_t hash = SampleHash(row.key);
     if (sampled.contains(hash)) edit.overwritten[hash] = row.ts;  // The oldest comes last.
+    if (IsPointer(row.kind) || rewriter.tuning().IsLarge(row.body().size())) {
+      edit.keys_of_large_values.Add(row.key);
+    }
     if (IsPointer(row.kind)) {
       ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(row.body()));
       rewriter.ledger().Add(pointer);

@@ -82,13 +82,16 @@ CheckpointRef VoucherOf(CheckpointRef manifest);
 
 // Deletes the tables, blobs and manifests that this committed checkpoint condemns: those that
 // neither it nor any later one can use. A root must already name it, or a later one.
-// `last_swept`, if given, spares the next sweep from loading this one's manifest.
-Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept, Manifest* last_swept = nullptr);
+// `last_swept`, if given, spares the next sweep from loading this one's manifest. Unless it is
+// `thorough`, it may leave some uploads that were never used to later sweeps.
+Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept, Manifest* last_swept = nullptr,
+                   bool thorough = false);
 
 // How far one leader's collections have come.
 struct CollectionMark {
   Manifest swept;
   LogMark log;
+  bool thorough = false;  // The next one lists everything.
 };
 
 // Sweep, and then CollectLog. Both delete all that they can before they report a failure.

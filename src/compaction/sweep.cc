@@ -6,6 +6,7 @@
 #include "catalog/clone_hold.h"
 #include "compaction/jobs.h"
 #include "layers/manifest_names.h"
+#include "layers/usage.h"
 #include "migration/collect.h"
 
 namespace varve {
@@ -15,34 +16,6 @@ Counter objects_swept("objects_swept",
                       "Tables, blobs, manifests and deltas deleted from the store");
 
 using Names = std::vector<std::string>;
-
-// What a checkpoint says of the objects of one kind: one that has a closed ticket and is not used
-// is garbage for good.
-struct Usage {
-  Usage(const Manifest& manifest, ObjectKind kind)
-      : kind(kind), last_closed{manifest.closed_job_ticket, UINT64_MAX} {
-    if (kind == ObjectKind::kBlob) {
-      if (!PLANTED_BUG("open_ticket_swept")) {
-        last_closed.ticket = std::min(last_closed.ticket, manifest.cut.state.closed_blob_ticket);
-      }
-      used.reserve(manifest.tree.blobs.size());
-      for (const BlobInfo& blob : manifest.tree.blobs) used.push_back(blob.id);
-      return;
-    }
-    for (const Space space : kSpaces) {
-      for (const Run& run : manifest.tree.runs(space)) {
-        for (const TableInfo& table : run.tables) used.push_back(table.id);
-      }
-    }
-    std::ranges::sort(used);
-  }
-
-  std::string NameOf(ObjectId id) const { return ObjectName(kind, id); }
-
-  ObjectKind kind;
-  ObjectId last_closed;
-  std::vector<ObjectId> used;  // In order.
-};
 
 // Finds the garbage of one kind by listing little more than what is new.
 class Finder {
@@ -80,10 +53,9 @@ class Finder {
       suspects.erase(std::ranges::unique(suspects).begin(), suspects.end());
     }
     for (const ObjectId id : suspects) {
-      if (std::ranges::binary_search(usage_.used, id)) continue;
-      if (id <= usage_.last_closed) {
+      if (usage_.Condemns(id)) {
         condemned.push_back(usage_.NameOf(id));
-      } else {
+      } else if (!std::ranges::binary_search(usage_.used, id)) {
         REACHED("sweep.open_ticket_spared");
       }
     }
@@ -138,7 +110,8 @@ CheckpointRef VoucherOf(CheckpointRef manifest) {
   return {std::max(manifest.id - 1, CheckpointId{}), ~manifest.nonce};
 }
 
-Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept, Manifest* last_swept) {
+Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept, Manifest* last_swept,
+                   bool thorough) {
   const Manifest& kept = oldest_kept->manifest();
   Store& store = *oldest_kept->storage().store;
   CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> listed,
@@ -153,7 +126,7 @@ Task<Status> Sweep(std::shared_ptr<const Checkpoint> oldest_kept, Manifest* last
   const CheckpointRef from = older.empty() ? kept.ref : older.front();
   Finder tables(*oldest_kept, ObjectKind::kTable);
   Finder blobs(*oldest_kept, ObjectKind::kBlob);
-  const bool lists_all = tables.ListsAll(from.id) && blobs.ListsAll(from.id);
+  const bool lists_all = thorough || (tables.ListsAll(from.id) && blobs.ListsAll(from.id));
   const Manifest* swept = older.empty() ? &kept : last_swept;
   std::optional<Manifest> loaded;
   if (!lists_all && (swept == nullptr || swept->ref != from)) {
@@ -187,7 +160,8 @@ Task<Status> Collect(std::shared_ptr<const Checkpoint> oldest_kept, Epoch own, S
                      std::shared_ptr<CollectionMark> mark) {
   const Storage& storage = oldest_kept->storage();
   PAUSE_POINT("collect.before_sweep");
-  const Status swept = co_await Sweep(oldest_kept, &mark->swept);
+  if (mark->thorough) mark->log.list_all_at = kLongAgo;
+  const Status swept = co_await Sweep(oldest_kept, &mark->swept, mark->thorough);
   if (swept.Is(ErrorCode::kNotYet)) co_return swept;
   CO_RETURN_IF_ERROR(
       co_await format2::CollectLogs(*storage.store, storage.cluster, own, last, mark->log));

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "layers/key_span.h"
 #include "layers/tree.h"
 
 namespace varve {
@@ -50,6 +51,10 @@ struct TreeEdit {
   // The tables that a purge has left with no row that is dead at its horizon.
   absl::flat_hash_set<ObjectId> purged;
   Timestamp purge_horizon;
+
+  // For the manifest's `keys_of_large_values` and `last_purge`.
+  KeyHull keys_of_large_values;
+  bool ends_purge = false;
 
   // If set, all of the tree's.
   std::optional<std::vector<IndexProgress>> indexes;

@@ -10,6 +10,7 @@
 #include "base/types.h"
 #include "cache/pieces/owned_range.h"
 #include "layers/cluster_state.h"
+#include "layers/key_span.h"
 #include "layers/tree.h"
 
 namespace varve {
@@ -58,6 +59,10 @@ struct Manifest {
   OptionalFields optional_fields;
   // Empty while every node's disk can hold all the tables. No answer depends on them.
   std::vector<OwnedRange> ranges;
+  // From format 4. The last checkpoint that ended a client's PURGE, or zero (C5).
+  CheckpointId last_purge;
+  // Of every value that has been in a blob. Unset if that is not known from the first row on.
+  std::optional<KeyHull> keys_of_large_values;
 };
 
 inline constexpr std::string_view kManifestPrefix = "manifests/";

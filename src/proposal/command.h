@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "base/types.h"
 #include "layers/cluster_state.h"
+#include "layers/key_span.h"
 #include "proposal/deadline.h"
 #include "proposal/expiry.h"
 
@@ -189,8 +190,16 @@ struct DropIndex {
   DeadlineKind deadline_kind = DeadlineKind::kNotAfter;
 };
 
+// Begins a PURGE, or asks how the one with this id stands: the receipt's number is 1 once it is
+// done. From format 4.
+struct PurgeRange {
+  uint64_t id = 0;
+  KeySpan keys;
+  OptionalFields optional_fields;
+};
+
 using Command = std::variant<Commit, AddPin, RenewPin, RemovePin, Configure, CutNow, HandOver,
-                             RaiseFormat, MoveCursor, CreateIndex, DropIndex>;
+                             RaiseFormat, MoveCursor, CreateIndex, DropIndex, PurgeRange>;
 
 Deadline DeadlineOf(const Command& command);
 // Each has the command keep to this deadline, as well as to any that it has.

@@ -10,6 +10,10 @@ Administration::Outcome Administration::Run(const Commit& /*commit*/, ClusterTim
   return {Error{ErrorCode::kInvalid, "a commit is for the judge to decide"}};
 }
 
+Administration::Outcome Administration::Run(const PurgeRange& /*purge*/, ClusterTime /*now*/) {
+  return {Error{ErrorCode::kInvalid, "a purge is for the purger to decide"}};
+}
+
 Administration::Outcome Administration::Run(const CutNow& /*command*/, ClusterTime now) {
   return {.receipt = Receipt{now.ts}, .wants_cut = true};
 }

@@ -37,6 +37,7 @@ class Administration {
 
  private:
   static Outcome Run(const Commit& commit, ClusterTime now);
+  static Outcome Run(const PurgeRange& purge, ClusterTime now);
   static Outcome Run(const CutNow& command, ClusterTime now);
   Outcome Run(const HandOver& command, ClusterTime now);
   Outcome Run(const CreateIndex& command, ClusterTime now);

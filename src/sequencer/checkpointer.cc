@@ -50,6 +50,10 @@ Task<Manifest> NextManifest(CheckpointPtr base, const TreeEdit& edit, const Cut*
   Manifest manifest = base->manifest();
   manifest.ref = {manifest.ref.id + 1};
   if (cut != nullptr) manifest.cut = *cut;
+  if (edit.ends_purge) manifest.last_purge = manifest.ref.id;
+  std::optional<KeyHull>& large = manifest.keys_of_large_values;
+  if (base->id() == CheckpointId{} && manifest.tree.blobs.empty()) large.emplace();
+  if (large) large->Add(edit.keys_of_large_values);
   ApplyEdit(edit, manifest.tree);
   manifest.ranges = PlanRanges(manifest.tree, std::move(manifest.ranges), goal);
   manifest.closed_job_ticket = std::max(manifest.closed_job_ticket, oldest_open - 1us);
@@ -189,6 +193,8 @@ Task<> Checkpointer::CompactLoop() {
     setbacks_.Review(found.outlook);
 
     Backlog ready = found.backlog;
+    if (errand_) ready[Chore::kPurge] += base_->storage().tuning.step_bytes;
+    const bool had_errand = errand_.has_value();
     Instant retry_at = Instant::max();
     for (const Chore chore : kChores) {
       if (ready[chore] == 0 || setbacks_.retry_at(chore) <= Now()) continue;
@@ -203,8 +209,9 @@ Task<> Checkpointer::CompactLoop() {
       continue;
     }
     budget_.SetBacklog(found.backlog);
-    while (!redrain_wanted_ && assessed == facts() && Now() < retry_at) {
-      co_await (at_rest_ ? changed_.Wait() : changed_.Wait().OrAt(retry_at, {}));
+    while (!redrain_wanted_ && errand_.has_value() == had_errand && assessed == facts() &&
+           Now() < retry_at) {
+      co_await (at_rest_ && !had_errand ? changed_.Wait() : changed_.Wait().OrAt(retry_at, {}));
     }
   }
 }
@@ -226,14 +233,18 @@ Task<> Checkpointer::TakeStep(Chore chore, Outlook outlook) {
   const Instant began = Now();
   co_await options_.reserve->BeginJob(/*flush=*/false);
   outlook.room_bytes = options_.reserve->step_room();
-  Work step = [chore, retry = setbacks_.failing(chore),
+  std::optional<Errand> errand;
+  if (chore == Chore::kPurge) errand.swap(errand_);
+  Work step = [chore, work = errand ? errand->work : Work(Compact),
+               retry = setbacks_.failing(chore),
                most_bytes = setbacks_.PlannedBytes(chore, outlook.room_bytes)](Job job) {
     job.chore = chore;
     job.retry = retry;
     job.most_bytes = most_bytes;
-    return Compact(std::move(job));
+    return work(std::move(job));
   };
   const Status done = co_await RunJob(*options_.compaction, std::move(step), nullptr);
+  if (errand) errand->done.Set(done);
   budget_.Charge(chore, Elapsed(began, Now()));
   if (done.ok()) {
     setbacks_.OnSuccess(chore);
@@ -242,6 +253,12 @@ Task<> Checkpointer::TakeStep(Chore chore, Outlook outlook) {
     Report("a compaction", done.error());
     changed_.Notify();
   }
+}
+
+Future<Status> Checkpointer::RunErrand(Work work) {
+  errand_ = {std::move(work)};
+  changed_.Notify();
+  return errand_->done.future();
 }
 
 Task<> Checkpointer::RedrainLoop() {
@@ -333,6 +350,8 @@ Task<> Checkpointer::Abandon(Timestamp ticket) {
 
 Task<> Checkpointer::Commit(TreeEdit edit, std::shared_ptr<const Cut> cut) {
   publishing_ = true;
+  // Old deltas have the first and last keys of tables that are gone.
+  if (edit.ends_purge) nonce_ = Executor::Current().Random();
   const Timestamp oldest_open =
       open_tickets_.empty() ? views_.Load()->applied_ts() : *open_tickets_.begin();
   auto building = RunOn(*options_.flush, [base = base_, edit = std::move(edit), cut, oldest_open,

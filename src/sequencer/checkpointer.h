@@ -48,8 +48,18 @@ class Checkpointer {
   // Call after each cut and each pickup, and when the reserve changes.
   void Wake();
 
- private:
   using Work = std::function<Task<Result<TreeEdit>>(Job)>;
+  // Runs it in the place of the next purge that compaction would choose, and commits its result. It
+  // replaces any other that has yet to begin.
+  Future<Status> RunErrand(Work work);
+  // The last that has been committed. Null until this leader has adopted that.
+  const CheckpointPtr& base() const { return base_; }
+
+ private:
+  struct Errand {
+    Work work;
+    Promise<Status> done;
+  };
 
   Task<> Begin();
   // Flushes and the steps of building indexes take turns.
@@ -106,6 +116,7 @@ class Checkpointer {
   // The edit of a compaction that has ended, until it is in `base_`. Flushes mark its samples too.
   TreeEdit* coming_ = nullptr;
   bool redrain_wanted_ = false;
+  std::optional<Errand> errand_;
   std::shared_ptr<std::atomic<bool>> cancelled_ = std::make_shared<std::atomic<bool>>(false);
   std::shared_ptr<std::atomic<double>> bytes_per_second_ = std::make_shared<std::atomic<double>>();
   Signal changed_;

@@ -39,6 +39,12 @@ void Collector::Add(CheckpointPtr checkpoint, Slot confirmed) {
   added_.Notify();
 }
 
+Future<Status> Collector::CollectAllBefore(CheckpointId checkpoint, Slot cut) {
+  demand_ = {checkpoint, cut};
+  root_written_.Notify();
+  return demand_->done.future();
+}
+
 Task<> Collector::RootLoop() {
   for (;;) {
     while (kept_.empty() || rooted_ == kept_.back().checkpoint->id()) co_await added_.Wait();
@@ -72,32 +78,23 @@ Task<> Collector::SweepLoop() {
   for (Retire(); !inherited_retired_; Retire()) co_await Sleep(kRetireCheckInterval);
   Instant retry_at = Instant::max();
   Duration pause = kRetryPause;
-  bool held = false;
   const auto mark = std::make_shared<CollectionMark>();
   for (std::optional<std::pair<CheckpointId, Slot>> swept;;) {
     Retire();
     // The log usually stays for one more root, so that fewer nodes must jump over it.
-    if (reserve_.full()) last_needless_ = kept_.front().checkpoint->manifest().cut.slot;
+    if (reserve_.full() || demand_) last_needless_ = kept_.front().checkpoint->manifest().cut.slot;
     const std::pair goal(
         kept_.front().checkpoint->id(),
         reprieves_.empty() ? last_needless_ : std::min(last_needless_, reprieves_.front().after));
-    if (swept == goal && Now() < retry_at) {
+    if (!MeetsDemand(goal.second) && swept == goal && Now() < retry_at) {
       const bool waits = kept_.size() > 1 || !reprieves_.empty();
       co_await root_written_.WaitUntil(
           std::min(retry_at, waits ? Now() + kRetireCheckInterval : Instant::max()));
       continue;
     }
     const int64_t milestone = milestone_;
-    const Status done = co_await RunOn(
-        executor_, [oldest = kept_.front().checkpoint, epoch = epoch_, last = goal.second, mark] {
-          return Collect(oldest, epoch, last, mark);
-        });
-    if (done.Is(ErrorCode::kNotYet)) {
-      if (!std::exchange(held, true)) spdlog::info("collection waits: {}", done.error().message);
-      co_await Sleep(kRetryPause);
-      continue;
-    }
-    held = false;
+    const Status done = co_await CollectUpTo(goal.second, mark);
+    if (done.Is(ErrorCode::kNotYet)) continue;
     // What is left must not hold up the rest, since it may never go.
     swept = goal;
     reserve_.OnSwept(goal.first);
@@ -107,6 +104,25 @@ Task<> Collector::SweepLoop() {
     pause = done.ok() ? kRetryPause : std::min(2 * pause, kLongestRetryPause);
     if (!done.ok()) spdlog::warn("collection failed, and will be tried again: {}", done.error());
   }
+}
+
+bool Collector::MeetsDemand(Slot last) const {
+  return demand_ && kept_.front().checkpoint->id() >= demand_->checkpoint && last >= demand_->cut;
+}
+
+Task<Status> Collector::CollectUpTo(Slot last, std::shared_ptr<CollectionMark> mark) {
+  std::optional<Demand> demand;
+  if (MeetsDemand(last)) demand.swap(demand_);
+  mark->thorough = demand && !PLANTED_BUG("purge_sweeps_in_part");
+  const Status done =
+      co_await RunOn(executor_, [oldest = kept_.front().checkpoint, epoch = epoch_, last, mark] {
+        return Collect(oldest, epoch, last, mark);
+      });
+  if (demand) demand->done.Set(done);
+  const bool was_held = std::exchange(held_, done.Is(ErrorCode::kNotYet));
+  if (held_ && !was_held) spdlog::info("collection waits: {}", done.error().message);
+  if (held_) co_await Sleep(kRetryPause);
+  co_return done;
 }
 
 Task<> Collector::RootSweepLoop() {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/async.h"
+#include "compaction/jobs.h"
 #include "layers/checkpoint.h"
 #include "log/root_writer.h"
 #include "sequencer/census.h"
@@ -24,7 +25,17 @@ class Collector {
   // committed it.
   void Add(CheckpointPtr checkpoint, Slot confirmed);
 
+  // Ready once the store has nothing that this checkpoint condemns, and no record up to `cut`,
+  // which is its own or an earlier one. Fails with kNotYet while a clone holds the store.
+  Future<Status> CollectAllBefore(CheckpointId checkpoint, Slot cut);
+
  private:
+  struct Demand {
+    CheckpointId checkpoint;
+    Slot cut;
+    Promise<Status> done;
+  };
+
   // A known node that was left behind may await a verdict in the log after this slot (W7).
   struct Reprieve {
     Slot after;
@@ -39,6 +50,10 @@ class Collector {
 
   Task<> RootLoop();
   Task<> SweepLoop();
+  // Whether a collection by the oldest checkpoint that is kept, and of the log up to there, would.
+  bool MeetsDemand(Slot last) const;
+  // That collection. While a clone holds the store, it pauses and then fails with kNotYet.
+  Task<Status> CollectUpTo(Slot last, std::shared_ptr<CollectionMark> mark);
   // Apart from other sweeps, since an earlier release may have left millions of roots.
   Task<> RootSweepLoop();
   // Whether every node has let go of the checkpoints before this one, or has had long enough to.
@@ -65,6 +80,8 @@ class Collector {
   Signal root_written_;
   Signal swept_;
   std::deque<Reprieve> reprieves_;
+  std::optional<Demand> demand_;
+  bool held_ = false;  // By a clone, at the last try.
   TaskScope tasks_;
 };
 

@@ -181,6 +181,12 @@ Slot Sequencer::WriteSoon() {
   return writer_.next_slot();
 }
 
+Timestamp Sequencer::AskForCut() {
+  cuts_.Ask(clock_.Read().ts);
+  WriteSoon();
+  return cuts_.asked_ts();
+}
+
 void Sequencer::HandOver(Successor successor) {
   if (!successor_) successor_ = std::move(successor);
   Wake();
@@ -207,6 +213,10 @@ Result<Receipt> Sequencer::Administer(const Command& command, Instant arrived) {
   RETURN_IF_ERROR(WatchDeadline(command, arrived));
   const ClusterTime now = clock_.Next();
   RETURN_IF_ERROR(CheckDeadline(command, now.ts));
+  if (const auto* purge = std::get_if<PurgeRange>(&command)) {
+    ASSIGN_OR_RETURN(const bool done, handlers_.poll_purge(*purge));
+    return Receipt{now.ts, done ? 1 : 0};
+  }
   Administration::Outcome outcome = administration_.Decide(command, now);
   state_changed_ |= outcome.changes_state;
   if (outcome.wants_cut) cuts_.Ask(now.ts);

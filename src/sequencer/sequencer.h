@@ -57,6 +57,8 @@ class Sequencer {
     // passes at `due`. Not called if the batch has such a write already that came, and is due, as
     // soon.
     std::function<void(Timestamp after, Instant arrived, Instant due, DeadlineKind)> on_deadline;
+    // As Purger::Poll.
+    std::function<Result<bool>(const PurgeRange&)> poll_purge;
   };
 
   // The newest View must have applied the start just before `first`. `pace` is what the election
@@ -85,6 +87,8 @@ class Sequencer {
   void HandOver(Successor successor);
   // Whether the timeline shows every freeze that OnFrozen was told of.
   bool HasLoggedFreezes() const { return clock_.HasLoggedFreezes(views_.Load()->dated_ts); }
+  // Has a cut marked soon, at or after the timestamp that it gives.
+  Timestamp AskForCut();
   // When a client last asked for a checkpoint.
   Timestamp cut_asked_ts() const { return cuts_.asked_ts(); }
   // The machine is known to have been frozen for long.

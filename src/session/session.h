@@ -35,8 +35,8 @@ struct IndexStatus {
 // One client connection's requests, which take effect in the order of the calls. Writes and reads
 // may overlap: Submit and Begin return at once. Any other call needs reads() to be empty, must
 // finish before the next, and waits for the writes before it unless it reads at a given timestamp.
-// Each is answered within kRequestTimeout of its turn, except Hash, Changes, Checkpoint, StepDown
-// and the transfer of large values. Errors are those that clients see.
+// Each is answered within kRequestTimeout of its turn, except Hash, Changes, Checkpoint, Purge,
+// StepDown and the transfer of large values. Errors are those that clients see.
 //
 // Use it on its gateway's thread. Cancel its tasks and pop its reads before destroying it. Writes
 // already sent to the leader may still commit.
@@ -116,6 +116,9 @@ class Session {
   bool has_write_in_doubt() const { return writes_.in_doubt(); }
   // The id of a published checkpoint that covers every write acknowledged before the call.
   Task<Result<CheckpointId>> Checkpoint();
+  // Succeeds once no object of the store, and no live node's cache, has a version in the range that
+  // was dead at the horizon. It goes on through a change of leader.
+  Task<Status> Purge(KeyRange range);
   // Succeeds once another node leads: `successor`, unless that is empty.
   Task<Status> StepDown(std::string successor, Deadline deadline = {});
   // Raises the cluster's format. Fails with kInvalid if it is higher, or a node cannot read this

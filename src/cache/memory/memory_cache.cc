@@ -97,6 +97,24 @@ void MemoryCache::Add(const PieceKey& key, const Bytes& bytes, size_t buffer_byt
   FreeEvicted(shard);
 }
 
+void MemoryCache::Drop(absl::FunctionRef<bool(const PieceKey&)> unwanted) {
+  for (size_t chain = 0; chain < chains_.size(); ++chain) {
+    if (chains_[chain].first == nullptr) continue;
+    Shard& shard = *shards_[chain % shards_.size()];
+    const std::lock_guard lock(shard.mutex);
+    for (Entry* entry = chains_[chain].first; entry != nullptr; entry = entry->next) {
+      if (!unwanted(entry->key)) continue;
+      shard.policy.Remove(*entry);
+      Unlink(shard, *entry);
+    }
+    FreeEvicted(shard);
+  }
+  for (const auto& shard : shards_) {
+    const std::lock_guard lock(shard->mutex);
+    FreeEvicted(*shard, /*all=*/true);
+  }
+}
+
 bool MemoryCache::MissedBefore(const PieceKey& key) {
   std::atomic<uint64_t>& last_miss = chains_[ChainOf(key)].last_miss;
   if (last_miss.load(std::memory_order_relaxed) == key.hash) return true;
@@ -142,12 +160,11 @@ MemoryCache::Entry* MemoryCache::EntryOf(const PieceKey& key) const {
 }
 
 void MemoryCache::EvictDownTo(Shard& shard, size_t charge) {
-  while (shard.policy.charge() > charge) EvictOne(shard);
+  while (shard.policy.charge() > charge) Unlink(shard, static_cast<Entry&>(shard.policy.Evict()));
 }
 
 // The entry keeps its own link, so a reader that is on it can go on down the chain.
-void MemoryCache::EvictOne(Shard& shard) {
-  auto& entry = static_cast<Entry&>(shard.policy.Evict());
+void MemoryCache::Unlink(Shard& shard, Entry& entry) {
   Link* link = &chains_[ChainOf(entry.key)].first;
   while (*link != &entry) link = &link->load()->next;
   *link = entry.next.load();
@@ -157,8 +174,8 @@ void MemoryCache::EvictOne(Shard& shard) {
 
 // Frees evicted pieces that no reader can still be using. It starts trying once they take half of
 // the budget set aside for them, and waits for a reader only once they take all of it.
-void MemoryCache::FreeEvicted(Shard& shard) {
-  const size_t share = shard_budget_ / kEvictedShare;
+void MemoryCache::FreeEvicted(Shard& shard, bool all) {
+  const size_t share = all ? 0 : shard_budget_ / kEvictedShare;
   if (shard.evicted_charge <= share / 2) return;
   for (Gate& gate : gates_) {
     if (shard.evicted_charge > share) {

@@ -7,6 +7,8 @@
 #include <optional>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "cache/pieces/piece_key.h"
 #include "cache/pieces/s3_fifo.h"
 
@@ -50,6 +52,8 @@ class MemoryCache {
   std::optional<Bytes> Find(const PieceKey& key);
   // `buffer_bytes` is the size of the allocation that `bytes` keeps alive.
   void Add(const PieceKey& key, const Bytes& bytes, size_t buffer_bytes);
+  // Frees the pieces that are `unwanted`. It looks at all of them.
+  void Drop(absl::FunctionRef<bool(const PieceKey&)> unwanted);
   // Whether the last miss near this key's place was of this key. It notes this one.
   bool MissedBefore(const PieceKey& key);
 
@@ -100,8 +104,9 @@ class MemoryCache {
   Entry* EntryOf(const PieceKey& key) const;
   size_t ShardRoom() const { return shard_budget_ - (*aside_bytes_ / shards_.size()); }
   void EvictDownTo(Shard& shard, size_t charge);
-  void EvictOne(Shard& shard);
-  void FreeEvicted(Shard& shard);
+  // The policy must have let go of it.
+  void Unlink(Shard& shard, Entry& entry);
+  void FreeEvicted(Shard& shard, bool all = false);
 
   size_t shard_budget_;
   const std::shared_ptr<std::atomic<size_t>> aside_bytes_ = std::make_shared<std::atomic<size_t>>();

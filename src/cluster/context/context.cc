@@ -106,6 +106,7 @@ NodeContext::NodeContext(NodeShared& shared)
                    },
                .on_layers_changed =
                    [this] {
+                     scrubber.OnPickup();
                      if (role != nullptr) role->OnLayersChanged();
                    }}) {}
 

@@ -10,6 +10,7 @@
 #include "cluster/context/open_tickets.h"
 #include "cluster/context/proof_demand.h"
 #include "cluster/context/scout.h"
+#include "cluster/context/scrubber.h"
 #include "cluster/context/starvation.h"
 #include "cluster/context/turns.h"
 #include "cluster/forwarding/forwarder.h"
@@ -92,6 +93,7 @@ struct NodeContext {
   Roots roots;
   Forwarder forwarder;
   Replica replica;
+  Scrubber scrubber{replica, *shared.environment.flush};
   Scout scout{*shared.environment.transport,
               shared.self,
               {.peers = [this] { return OtherFollowers(); },

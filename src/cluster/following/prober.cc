@@ -43,7 +43,8 @@ Probe Prober::Next() {
       node_.replica.view().heard.time.value_or(ClusterTime{}).ts,
       !node_.shared.environment.store_answers(),
       {},
-      probed_at_ < node_.shared.proof_demand.newest() + node_.shared.tuning.previews.read_memory};
+      probed_at_ < node_.shared.proof_demand.newest() + node_.shared.tuning.previews.read_memory,
+      node_.scrubber.scrubbed()};
 }
 
 void Prober::OnLinkBroken() {

@@ -384,6 +384,17 @@ bool Downstream::Queues() const {
 
 bool Downstream::settled() const { return Now() >= began_at_ + kSettleTime; }
 
+std::string Downstream::Unscrubbed(CheckpointId purge) const {
+  if (!settled() || Now() < joining_until_) return "a node that is starting";
+  if (node_.scrubber.scrubbed() < purge) return "node " + node_.shared.self.name;
+  for (const Peer& peer : peers_) {
+    if (peer.member && (!peer.report || peer.report->scrubbed < purge)) {
+      return "node " + peer.member->name;
+    }
+  }
+  return "";
+}
+
 Holds Downstream::holds() const {
   if (!settled() || Now() < joining_until_) return {};
   Holds oldest = node_.holds();

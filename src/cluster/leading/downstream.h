@@ -52,6 +52,9 @@ class Downstream : public Census {
   // Whether at least half of the live followers, and at least two, report that their probes queue.
   bool Queues() const;
 
+  // Words for a node that has yet to clear its caches for this purge. Empty if there is none.
+  std::string Unscrubbed(CheckpointId purge) const;
+
   bool settled() const override;
   Holds holds() const override;
   std::vector<NodeClock> clocks(Timestamp now) const override;

@@ -11,6 +11,7 @@
 #include "cluster/leading/prover.h"
 #include "sequencer/checkpointer.h"
 #include "sequencer/collector.h"
+#include "sequencer/purger.h"
 #include "sequencer/sequencer.h"
 
 namespace varve {
@@ -59,6 +60,12 @@ class Leader : public Role {
   Collector collector_;
   PartOrders part_orders_{node_.shared};
   Checkpointer checkpointer_;
+  Purger purger_{node_.shared.views,
+                 checkpointer_,
+                 collector_,
+                 *node_.shared.environment.compaction,
+                 {.ask_for_cut = [this] { return sequencer_.AskForCut(); },
+                  .unscrubbed = [this](CheckpointId id) { return downstream_.Unscrubbed(id); }}};
   TaskScope tasks_;
 };
 

@@ -52,6 +52,7 @@ struct Probe {
   OptionalFields optional_fields;
   // The sender has fresh reads, which should not wait while a large record is pushed and applied.
   bool wants_previews = false;
+  CheckpointId scrubbed;  // The last purge that the sender has cleared its caches for.
 };
 
 // Commands for the leader. A node sends all its undecided ones again on each new link, in order of

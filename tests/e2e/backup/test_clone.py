@@ -1,18 +1,16 @@
 """`varve clone`, on real nodes and stores."""
 
-import contextlib
 import datetime
-import os
 import random
 import re
 import shutil
-import threading
 from pathlib import Path
 
 import pytest
 import redis
 from backups import back_up, cluster_id
 from harness import varve, wait_until
+from load import writing
 
 LARGE = 20_000
 
@@ -38,28 +36,6 @@ def write_round(node, name):
             pipeline.set(f"k{i}", name * (LARGE if i % 10 == 0 else 1))
     pipeline.execute()
     return node.call("NOW")
-
-
-@contextlib.contextmanager
-def writing(nodes):
-    """Gives a list that has the timestamp of each write that is acknowledged."""
-    stop, acknowledged = threading.Event(), []
-
-    def write(client):
-        while not stop.wait(0.002):
-            with contextlib.suppress(redis.RedisError):
-                value = os.urandom(random.choice([50, 50, LARGE]))
-                acknowledged.append(client.execute_command("PUT", random.randrange(200), value))
-
-    threads = [threading.Thread(target=write, args=(node.client(),)) for node in nodes]
-    for thread in threads:
-        thread.start()
-    try:
-        yield acknowledged
-    finally:
-        stop.set()
-        for thread in threads:
-            thread.join()
 
 
 def test_each_instant_is_exact_and_the_two_go_their_own_ways(start_cluster, new_store):

@@ -90,6 +90,7 @@ def test_a_user_logs_in_by_name_and_may_do_what_its_role_allows(node, connect, l
     assert db.pipeline(["MULTI"], ["GET", "app/1"], ["EXEC"])[2] == [b"ours"]
 
     for_admins = ["CHECKPOINT", "STEPDOWN", "UPGRADE 4", "CONFIG SET lease 9s", "SLOWLOG GET"]
+    for_admins += ["PURGE PREFIX app/"]
     for_admins += ["CLIENT LIST", "CLIENT KILL TYPE normal", "CONFIG SET slowlog-log-slower-than 0"]
     for other in (db, log_in("app"), log_in("rival")):
         for command in for_admins:
@@ -124,7 +125,7 @@ FOR_ALL_KEYS = """
     SCAN 0; SCAN 0 MATCH app*; SCAN 0 MATCH */1; RANGE LATEST; RANGE LATEST FROM app/;
     RANGE LATEST WHERE a = 1; CHANGES -1s;
     RANGE LATEST TO app/9 REV; DIGEST LATEST; SLOWLOG GET; SCANPOSITION 1;
-    DBSIZE; CHECKPOINT; STEPDOWN; UPGRADE 4;
+    DBSIZE; CHECKPOINT; PURGE; STEPDOWN; UPGRADE 4;
     CHANGES LATEST; CHANGES LATEST FROM app/; INDEX CREATE i PREFIX app/ ON a; INDEX DROP i
 """
 

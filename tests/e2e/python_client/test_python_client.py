@@ -133,6 +133,8 @@ def test_administration(steady_cluster):
         db.config_set("retention", "2h")
         assert db.config_get("ret*") == {"retention": "2h"}
         assert db.checkpoint() < db.checkpoint()
+        db.purge(KeyRange("customer/"))
+        assert steady_cluster.leader().info()["varve_purges"] == 1
         pin = db.pin("LATEST", 100)
         db.repin(pin.id, 1000)
         assert db.pins()[0].seconds_left > 100

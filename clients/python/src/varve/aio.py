@@ -145,6 +145,7 @@ class Client(_Threaded[client.Client]):
     info = _twin(client.Client.info, lasting=False)
     config_get = _twin(client.Client.config_get, lasting=False)
     checkpoint = _twin(client.Client.checkpoint, lasting=False)
+    purge = _twin(client.Client.purge, lasting=False)
 
     put = _twin(client.Client.put)
     insert = _twin(client.Client.insert)

@@ -297,6 +297,10 @@ class Client:
     def checkpoint(self) -> int:
         return int(self._session.call("CHECKPOINT", slow=True))
 
+    def purge(self, keys: KeyRange = _ALL_KEYS) -> None:
+        """Erases the versions that are dead at the horizon from the store and the nodes' caches."""
+        self._session.call("PURGE", *keys.words(), slow=True)
+
     def step_down(self, successor: str | None = None) -> None:
         words = ["STEPDOWN"] if successor is None else ["STEPDOWN", successor]
         self._session.timed(

@@ -102,6 +102,16 @@ Task<Status> RunCheckpoint(Call call) {
   co_return kOk;
 }
 
+Task<Status> RunPurge(Call call) {
+  KeyRange range;
+  for (Arguments arguments(call.request, 1); !arguments.done();) {
+    CO_RETURN_IF_ERROR(TakeRangeBound(arguments, range));
+  }
+  CO_RETURN_IF_ERROR(co_await call.client.session.Purge(std::move(range)));
+  call.reply.Ok();
+  co_return kOk;
+}
+
 Task<Status> RunStepDown(Call call) {
   CO_ASSIGN_OR_RETURN(const Ending ending, ParseEnding(call.request, 1, 2));
   std::string successor;
@@ -213,6 +223,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"unpin", -2, UserRole::kRead, RunUnpin, kChanges | kKeyless},
     {"pins", 1, UserRole::kRead, RunPins, kKeyless},
     {"checkpoint", 1, UserRole::kAdmin, RunCheckpoint},
+    {"purge", -1, UserRole::kAdmin, RunPurge},
     {"stepdown", -1, UserRole::kAdmin, RunStepDown, kChanges},
     {"upgrade", -2, UserRole::kAdmin, RunUpgrade, kChanges},
     {"nodes", 1, UserRole::kRead, RunNodes, kKeyless},
