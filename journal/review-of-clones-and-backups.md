@@ -24,7 +24,9 @@ Where the retention was short, the copy was read at its `LATEST`, so keys that h
 | Tried | Seen |
 | --- | --- |
 | 60 restores and clones by date, across kills and a pause of the leader | None lacked an earlier write or had a later one. |
-| `takeover --accept-loss` | A follower that had saved lost timestamps exits, and its store refuses the cluster. The manual now says so. One that had not goes on from a new backup. A clone refuses `LATEST` while writes are only with the panel, and a lost timestamp afterwards. |
+| `takeover --accept-loss` | A follower that had saved lost timestamps exits, and its store refuses the cluster. The manual now says so. With `--not-a-copy` it goes on in the new history, and names the gap. One that had not goes on from a new backup. A clone refuses `LATEST` while writes are only with the panel, and a lost timestamp afterwards. |
+| A backup store that gave only errors for 15 s, and then some | No gap, and eight instants were exact. |
+| A span with no saved date yet | `--list` prints a last date that is before its first. That is not mended. |
 | A full backup store | The missing span is named, what is listed restores, and it catches up once there is room. It makes no room by itself. |
 | 620 MiB of changes in one replay, and one commit of 47 MiB on a node with 128 MiB of buffers | Exact |
 | Readers, and users with prefixes | Exact, or `NOPERM` |
@@ -46,4 +48,4 @@ Only the one in `test_changes.py` asserts which way was taken. Other tests of la
 
 ## Not tried
 
-Large data, Amazon's S3, failing drives, wrong clocks, a clone between two servers, a backup store that is cut off, `PURGE` on MinIO, and what `PURGE` leaves in memory.
+Large data, Amazon's S3, failing drives, wrong clocks, a clone between two servers, `PURGE` on MinIO, and what `PURGE` leaves in memory.
