@@ -64,6 +64,8 @@ describes it as it is now.
 - [Scanning past deleted rows](skipping-deletes.md)
 - [One key with very many versions](long-histories.md)
 - [How often fresh reads may ask the store](spacing-looks.md)
+- [Previews: followers add a record's rows before it is confirmed](previews.md)
+- [Indexes that are derived at each flush, and never logged](indexes.md)
 
 ## Ingest, checkpoints and space
 
@@ -77,6 +79,8 @@ describes it as it is now.
 - [When an object may be deleted](tickets-and-collection.md)
 - [What happens when the store is full](full-store.md)
 - [Compaction in parts](compaction-in-parts.md)
+- [Erasing with PURGE](erasing.md)
+- [Zstandard on the last run](zstandard-on-the-last-run.md)
 
 ## Caches
 
@@ -99,6 +103,8 @@ describes it as it is now.
 - [Optional fields, and upgrades that roll](rolling-upgrades.md)
 - [Only the release before this one runs beside it](old-releases.md)
 - [Keys for S3 that expire](s3-keys.md)
+- [Clones](clones.md)
+- [Followed backups, and restoring any instant](followed-backups.md)
 
 ## Load and the network
 
@@ -134,6 +140,8 @@ describes it as it is now.
 - [The change feed](change-feed.md)
 - [SCAN behind a balancer, and a count of keys](stock-tools.md)
 - [The tests and checkers that changed with the new features](changed-tests-for-the-new-features.md)
+- [Undoing a span of writes](revert.md)
+- [CSV output, imports that only insert, and asyncio](spreadsheets-and-asyncio.md)
 
 ## Speed and scale
 
@@ -175,3 +183,4 @@ describes it as it is now.
 - [A review of the fixes of lost data and wrong answers in 0.5.0](review-of-the-loss-fixes.md)
 - [An audit of deadlines, deputies and the wider log](audit-of-deadlines-and-deputies.md)
 - [A review of the feed, expiry, counters and filters](review-of-four-features.md)
+- [A model-made review of clones, backups, revert, indexes and PURGE](review-of-clones-and-backups.md)

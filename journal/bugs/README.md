@@ -5,6 +5,8 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
+| [Fresh seeds that fail since the durable panel](seeds-after-the-durable-panel.md) | mostly fixed. Six rare refusals are open. | none yet |
+| [Ages across a recovered tail were refused, and the clocks were blamed](recovered-tail-blames-the-clocks.md) | the error is fixed. The refusal stays, as a limit of `durability deputies`. | none |
 | [Just after a stall of the store, an age gets ERR though the clocks are right](ages-refused-after-a-stall.md) | open | none yet |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |
 | [One pipelined loader made the lead bounce on a narrow link to the store](bulk-load-collapses-a-narrow-store.md) | partly fixed | An epoch's batches start at 128 KiB, and reach 1 MiB after three round trips of heavy writes. Two round trips running that are 250 ms late shrink them again. |
@@ -379,7 +381,6 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A store that was slow to accept connections was flooded with them](hedges-flood-store-with-connections.md) | fixed | a request that loses to its copy is still read, up to 128 KiB |
 | [A build kept the old status page](stale-status-page-in-ccache.md) | fixed | none |
 | [Three fixed seeds that the new features' draws brought up](three-seeds-after-the-features.md) | fixed | one more ballot in a handover that takes over a lease |
-| [A copy whose `cluster` has the same inode number becomes a second cluster](copy-with-the-same-inode-forks.md) | open | none yet |
 | [`GETEX` of a large value waited for memory that it held itself](getex-waits-for-its-own-room.md) | fixed before its release | a transaction that changes the expiry of over 32 KiB of values reads them twice |
 | [A leap of the clocks put lost writes outside the span that a takeover named](leap-puts-lost-writes-outside-the-named-span.md) | fixed | none |
 | [New settings were sent to a leader of 0.4.0](new-settings-reach-an-old-leader.md) | fixed before its release | none |
@@ -387,9 +388,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A restored feed never deleted a key that expired just before the backup](restored-feed-misses-an-expiry.md) | fixed before its release | a backup's scans step over deleted rows and skip no gaps. A later backup spends one request on each new row that has expired and is not yet deleted. |
 | [A SCAN failed while the peers' secret changed](scan-fails-while-the-secret-changes.md) | fixed | a node that has not yet had its SIGHUP counts a failed login or two for each of its peers' new connections |
 | [After a leap of the leader's wall clock, an age showed a late write seconds too soon](leap-takes-a-late-batchs-hold.md) | fixed | none |
-| [One old disk lets a candidate pass over damage to the others](old-disk-vouches-for-damaged-ones.md) | open | none yet |
 | [Campaigns that the store refused doubled the wait for the next](refused-campaigns-double-the-wait.md) | fixed before its release | none |
-| [Fresh seeds that fail since the durable panel](seeds-after-the-durable-panel.md) | open | none yet |
 | [A stuck leader kept the lead for 5 s after a flaky spell](stuck-leader-outlasts-a-flaky-spell.md) | fixed | one more counter in `Store` |
 | [A pause of the node hides a cut of up to 9 s, and a write that was given up commits](pause-hides-a-longer-cut.md) | fixed for a client that closes; no server can fix the rest | after a pause of 2.5 s, each connection's first writes wait 0.25 to 1 s, and get `LAGGING` if a close comes with them, for about as long again as the pause lasted |
 | [After a pause, a whole pipeline got UNAVAILABLE from a sound store](pause-uses-up-a-pipelines-patience.md) | fixed | after a large read has failed, the next may wait 1 s more |
@@ -408,6 +407,12 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A store whose listings were empty passed the trial](prefix-with-leading-slash.md) | fixed | The trial takes two more listings. |
 | [`import` dropped rows and quotes from printed tables](printed-tables-misread.md) | gone. Printed tables are now refused. | cells in such a table are no longer unquoted |
 | [`import` misread some printed tables](printed-tables-still-misread.md) | gone. Printed tables are now refused. | none |
+| [A copy whose `cluster` has the same inode number becomes a second cluster](copy-with-the-same-inode-forks.md) | fixed | moving a store's files into another folder needs one `varve takeover --store-has-moved`. Renaming the folder does not. |
+| [Deletes of expired keys took room in the leader's queue](expired-keys-fill-the-queue.md) | fixed | none |
+| [Held batches overflowed each new link, and the lead kept moving](held-batches-overflow-a-new-link.md) | fixed before its release | none |
+| [After a stall and a leap of the clocks, ages were too old](joined-line-delays-ages.md) | fixed | none |
+| [A lasting dispute carried a failover's doubt along, and every age was refused](joined-lines-renew-a-doubt.md) | fixed | none |
+| [One old disk lets a candidate pass over damage to the others](old-disk-vouches-for-damaged-ones.md) | fixed before its release | none |
 | [A create in one erasure set was taken to have synced another](probe-syncs-another-erasure-set.md) | fixed, but open where a proxy or virtual addressing hides both MinIO's quorums and its drives | a MinIO pool whose sets lie on different servers is refused, which includes any of over 16 servers. With several drives, the key needs `admin:StorageInfo` |
 | [A follower forgot a proof that waited for its record](proof-forgotten-before-its-record.md) | fixed | none |
 | [A follower whose link kept breaking never used its leader's proofs](proof-lost-with-link.md) | fixed | none |
@@ -441,6 +446,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A store that a quick load filled stays full](quick-load-leaves-store-full.md) | fixed | a burst of large values raises the budget of background writes at once |
 | [A write that timed out within 0.5 s replaced a newer one](quick-timeout-write-lands-on-newer.md) | fixed, but for a timeout under 0.1 s and a proxy that takes the replies, which no server can see | after a late half-close, writes wait for a round trip. Those that were uploading or looking up a key, or behind one that was, get `LAGGING`, as in 0.2.0. Those that were queued for the leader get `OVERLOADED`. |
 | [A restored cluster with no new rows was refused after 0.1.0 had backed it up](quiet-restored-cluster-refused.md) | fixed | none |
+| [A follower waited for a locked record that lay beyond the seal](read-ahead-waits-beyond-a-seal.md) | fixed | none |
 | [A read-only drive in MinIO stopped every node's service for good](read-only-drive-stops-service.md) | fixed | A node whose key may read but not create now warns every 2 s, and does not exit. |
 | [A read at a thaw missed an overdue write that was judged just after it](read-passes-a-write-judged-after-a-thaw.md) | fixed | none while no write is overdue. One that is now holds up the fresh reads that came after its arrival, and not only those after its verdict. |
 | [A large read's wait for memory has no bound of its own](read-waits-for-memory-without-bound.md) | fixed | a read that would have been served after more than 40 s now gets `OVERLOADED` |
@@ -475,6 +481,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A restored cluster answered for a past that it never had](restored-cluster-answers-for-lost-past.md) | fixed | The cluster's state gains a field, which only a restored cluster uses. |
 | [A cluster restored under a slow clock answered for a past that it never had](restored-under-slow-clock.md) | fixed | The cluster's state gains a field. A fast clock at the restore, or on the first leader, now moves the new cluster's clock. Reads by date are then refused until it is right again, or until the backup is restored again. |
 | [A pin that was sent again left a second pin](retried-pin-leaves-second-pin.md) | fixed | `PIN` takes a `TOKEN`, and the command between nodes has one more field |
+| [`revert` brought back a value that had expired, for good](revert-revives-an-expired-value.md) | fixed | none |
 | [A follower's protocol could wait out a stall of the serving thread](ride-watchdog-off-after-a-pause.md) | fixed | one more lock in a turn that skips its poll |
 | [On a slow MinIO, rivals spoiled a campaign that was about to win](rivals-spoil-a-slow-campaign.md) | fixed | up to three more reads in a contested campaign, beside others |
 | [A rollback was never reported while the floor kept moving](rollback-missed-while-floor-moves.md) | fixed | a root grows by about 13 bytes. |
@@ -483,6 +490,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [On a slow store, a follower's search for the newest root never ended](root-search-starts-again.md) | fixed | a follower makes about eight gets for every four checkpoints |
 | [Connections to S3 could take the descriptors of clients and peers](s3-connections-pass-their-share.md) | fixed | under a hard limit of about 14,000 open files, fewer requests go to the store at once |
 | [A backup that was saved said that another had finished first](saved-backup-reports-conflict.md) | fixed | none |
+| [A scan of memory timed out at once](scan-of-memory-times-out-at-once.md) | fixed | none |
 | [The advice for SeaweedFS led to a store that does not sync](seaweedfs-never-syncs.md) | fixed | no setting accepts SeaweedFS. A cluster that is there must be stopped, and its objects copied to another store. |
 | [A second copy of a deleted first record left a store that no node could lead](second-copy-of-deleted-first-record.md) | fixed | that of [the rule that cures it](late-twin-blocks-the-log-for-good.md), whose limits apply |
 | [A node that leads a second time doubts a clock that nothing is wrong with](second-lead-starts-behind.md) | fixed | none |
