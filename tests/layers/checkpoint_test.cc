@@ -47,8 +47,8 @@ TEST_F(ManifestTest, LoadsAsItWasSavedInTheDocumentedBytes) {
       "000000"            // It is not merging, and no run holds tokens.
       "010d0e0f10000000"  // One blob.
       "00"
-      "00"  // No chain.
-      "00";
+      "00"         // No chain.
+      "03000000";  // Optional fields: no ranges, no purge, and no bounds on keys.
   EXPECT_EQ(test.Hex(name).substr(0, 12), "564152564503");
   EXPECT_EQ(test.Hex(name).substr(28), expected);
 }
