@@ -19,6 +19,9 @@ There were six runs of 50 to 70 s, three on a directory and three on MinIO, with
 
 Where the retention was short, the copy was read at its `LATEST`, so keys that had expired by then were not compared.
 
+A seventh run, on MinIO at cb7657e4, added five `PURGE`s. Its 8 clones, 25 restores and 224 queries were right too. With a retention of 2 s an earlier run had 32 of 33 `PURGE`s refused,
+probably for the follower's cursor, which trails by as much. With 12 s none was.
+
 ## One at a time
 
 | Tried | Seen |
@@ -48,4 +51,4 @@ Only the one in `test_changes.py` asserts which way was taken. Other tests of la
 
 ## Not tried
 
-Large data, Amazon's S3, failing drives, wrong clocks, a clone between two servers, `PURGE` on MinIO, and what `PURGE` leaves in memory.
+Large data, Amazon's S3, failing drives, wrong clocks, a clone between two servers, and what `PURGE` leaves on MinIO or in memory.
