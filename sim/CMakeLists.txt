@@ -1,6 +1,6 @@
 file(GLOB world_sources CONFIGURE_DEPENDS world/*.cc)
 add_library(varve_sim_world STATIC ${world_sources})
-target_link_libraries(varve_sim_world PUBLIC varve_store)
+target_link_libraries(varve_sim_world PUBLIC varve_custody)
 
 file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc)
 add_library(varve_sim STATIC ${cluster_sources})
