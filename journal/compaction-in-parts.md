@@ -43,11 +43,10 @@ varve bench harrowgate --store s3://b/r --seed 7 --rows 8000000 --documents 0 --
 
 Before, with ranges, the first merge was still under way after 36 s in every run, and in the third it never ended, so no later backlog was counted.
 
-**The target of 100,000 level writes a second is missed, and commits gained nothing.** About 5,000 a second are conflicts, and the rest failed in both builds. The leader throttled writes for 1 to 25% of the time, most in the worst runs. That is the rule for ingest that is not flushed
-in time, so the next suspect is the flush, which is one stream, and whose commit waits behind a compaction's. That was not traced. Runs of 50 s also cannot show that tables stay level, and threads and reading ahead were not measured apart.
+**Commits gained nothing.** About 5,000 a second are conflicts, and the rest failed in both builds. [Heavy writes](heavy-writes.md) has the trace and the cure. Threads and reading ahead were not measured apart.
 
-## What is left
+## Checks
 
-- A run under TSan, and a fuzzer for orders.
-- The random simulator has dead, frozen and slow owners, but only a scenario has one with another store.
-- Flushes in parts.
+Rule C4 states the hand-off. The fuzzers `part_order` and `written_part` each ran 630,000 inputs under ASan, with no fault.
+
+The random simulator has dead, frozen and slow owners, but only a scenario has one with another store.

@@ -59,7 +59,7 @@ that comes three times running in its slot. That is 14% of the benchmark's reads
 
 **Documents.** The pointers to 20,000 documents are one table, and so one range, whose owner would serve 260 MB/s at the peak. So a large value's home goes by its key's slot, and a range that is mostly values sends clients to that. Only unit tests cover this: no run with documents was measured.
 
-**Spare room.** A node could keep only its own ranges. But one with room for 70% of the tables, and clients that do not route, would then miss 93% of the time and not 30. So it still copies other units that fit, but only once a reader has missed them.
+**Spare room.** A node could keep only its own ranges. But one with room for 70% of the tables, and clients that do not route, would then miss 93% of the time and not 30. So it still copies other units that fit, but only once readers have [missed them often](heavy-writes.md#stray-reads).
 In the same way it loads all hash indexes if they all fit.
 
 **Beside 0.4.0.** An old node asks homes by hash, and a node that is no home will not fill a unit for it. So there are no ranges and no zones until every member is new.
@@ -75,7 +75,6 @@ In the same way it loads all hash indexes if they all fit.
 ## What is left
 
 - Send a conditional write to its key's owner. A frozen owner would then leave writes in doubt for every client, and not just its own, so that needs more care than a read.
-- A stray read copies a whole unit into spare room, for the sake of one block.
 - Ranges are not levelled by requests.
 - A table that was written before the ranges began, and spans three or more, keeps its homes by hash until it is merged.
 - Nothing here was run at 40 million rows, on a distant store or on separate machines.

@@ -54,8 +54,8 @@ struct BudgetTuning {
 // Bounds and pacing of the protocol. A bad value may cost time, but never a right answer. The
 // simulator varies them all, over the ranges in sim/run/draw_tuning.cc.
 struct Tuning {
-  // A batch larger than this is split over several records. A store 30 ms away confirms about 70 a
-  // second, so this bounds the writes. See journal/heavy-writes.md.
+  // A batch larger than this is split over several records. With 1 MiB, 100,000 writes a second
+  // queue for the records in flight on a store 30 ms away. See journal/heavy-writes.md.
   size_t record_bytes = 4 * kMiB;
   // So many creates may be under way, and as many more records waiting for their looks.
   size_t records_in_flight = 16;
