@@ -1,6 +1,6 @@
 # Fresh seeds that fail since the durable panel
 
-State: mostly fixed. Six rare refusals are open.
+State: mostly fixed. Five rare refusals are open.
 
 Cost: none yet
 
@@ -31,19 +31,19 @@ The nine examples were traced. The other seeds were not run again, since a chang
 | 394220009, 26268920 | [Joined lines renewed a doubt](joined-lines-renew-a-doubt.md) |
 | 54234827, 837174143 | [Held batches overflowed each new link](held-batches-overflow-a-new-link.md) |
 | 54233659 | [Deletes of expired keys took room in the queue](expired-keys-fill-the-queue.md) |
+| 631415583, and 536755916 at 497ee029 | Probably [a scan of memory that timed out at once](scan-of-memory-times-out-at-once.md). They were not run again with that fix. |
 
 These are open. None gave a wrong answer.
 
 | Seed | What happens |
 | --- | --- |
 | 394223932 | One candidate's claim replaces another's, and it then loses at the door. The other would claim again at once, but is killed, so the first waits a lease. The checker takes the claim that stands for the one that was awaited, and so does not see that the kill excuses the wait. |
-| 631415583, and 536755916 at 497ee029, with `--failing-minio` | A scan follows reads that have used up their connection's patience, and is at once refused with "did not answer in time", though it awaits no fetch. It seems to be cut off on its way to the thread for scans. |
 | 774952806 at 6a8b6483, with `--durable` | With a backlog of 174 bytes and relays, a split of 46 ms comes just as a follower's client sends `CHECKPOINT`. The follower jumps to that checkpoint, and answers `UNKNOWN`. It had probably lost its relay, which the checker takes for no excuse. |
 | 536756045 at 497ee029, with `--failing-minio` | Creates fail, and candidates cut three elections short in a row. Two writes get `UNKNOWN`, and the excuses cover only 2.4 s of their 3.5. Not traced further. |
 | 261240276 at 73913198, with `--durable` | A follower and its leader are frozen for 3.5 s with their clocks. The follower then reports a lag of 7.3 s, and refuses reads. It seems to count the freeze twice. |
 | 740369372 at 8473f81c, with `--durable` | Wall clocks are 12 hours apart, and both nodes are frozen and killed. The next leader takes its clock to have lost 6 s, and refuses a write whose `MAXTS` is not due. Not traced further. |
 
-After the fixes, fresh seeds ran on the newest commit, from 4da2b2f9 to 8473f81c. Six of the failures came from a new index's flush, which is mended. The other five are in the table above.
+After the fixes, fresh seeds ran on the newest commit, from 4da2b2f9 to 8473f81c. Six of the failures came from a new index's flush, which is mended. The other five are in the tables above.
 
 | Option | Seeds | Failed |
 | --- | --- | --- |
