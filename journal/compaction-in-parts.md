@@ -47,6 +47,6 @@ Before, with ranges, the first merge was still under way after 36 s in every run
 
 ## Checks
 
-Rule C4 states the hand-off. The fuzzers `part_order` and `written_part` each ran 630,000 inputs under ASan, with no fault.
+Rule C4 states the hand-off. The fuzzers `part_order` and `written_part` each ran 630,000 inputs under ASan, with no fault. Five nodes ran the benchmark under TSan for 40 s, on four crowded cores. Each owner wrote parts, and the leader took four back. There was no report and no wrong answer, but 7,000 requests failed.
 
 The random simulator has dead, frozen and slow owners, but only a scenario has one with another store.
