@@ -53,3 +53,29 @@ Merges by size never join a run of deletes with the one run of entries that it e
 A table holds one index, so those of a dropped index go unread.
 
 Until then a lookup steps over its term's deletes. For a queue, in which every row passes through one value, that can be a tenth of the index. Skipping them with the tables' summaries was not tried.
+
+## Figures
+
+`bench/indexes.py` runs three nodes on a directory, all in the page cache. A customer's 50 rows lie as far apart as they can. Each lookup is at a follower, at `LATEST`, and includes Python's parsing of the reply.
+For this table the nodes and the client shared three cores of a machine whose load was 40 to 100. Three runs each:
+
+| | Build, s | `RANGE`, median ms | Python client | `varve scan` |
+| --- | --- | --- | --- | --- |
+| 1,000 rows of 600 bytes | 0.07, 0.03, 0.03 | 0.89, 0.92, 0.65 | 0.78, 0.49, 0.64 | 37, 31, 25 |
+| 3 million | 3.9, 3.8, 3.7 | 1.05, 0.78, 0.76 | 0.76, 0.57, 0.73 | 25, 23, 31 |
+| 10,000 of 20 KB | 0.40, 0.13, 0.13 | 1.73, 1.74, 1.53 | 1.86, 1.38, 1.47 | 45, 48, 46 |
+
+Its writes are the worst case: each overwrites one of a million rows at random and changes both indexed fields, and the last flush is timed too. On those three cores, in thousands a second:
+
+| | No index | Two indexes | Kept |
+| --- | --- | --- | --- |
+| A B-tree, on the flush's thread | 96, 106, 116 | 47, 52, 51 | 44 to 49% |
+| Buckets, on another thread | 103, 99, 89 | 65, 57, 64 | 57 to 72% |
+
+Those two changes were not timed apart. With no index, applying a row tests one more pointer, and a flush one empty list. That cost was not measured.
+
+## Tests
+
+Half of the simulator's seeds create and drop indexes, and their lookups are checked against its model as any filtered scan is. At the end every index must get built, hold few dead entries, and leave none once dropped.
+Of 150 seeds, the planted bugs failed 19 (numbers hashed as spelled), 4 (the newest rows skipped), 3 (a flush that ignores a build), and 2 (a read from before it was ready). Entries that are never ended failed 24 of 118.
+With the first workload, which made one lookup at a time, the first four failed 0, 0, 1 and 1.
