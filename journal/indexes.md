@@ -72,7 +72,10 @@ Its writes are the worst case: each overwrites one of a million rows at random a
 | A B-tree, on the flush's thread | 96, 106, 116 | 47, 52, 51 | 44 to 49% |
 | Buckets, on another thread | 103, 99, 89 | 65, 57, 64 | 57 to 72% |
 
-Those two changes were not timed apart. With no index, applying a row tests one more pointer, and a flush one empty list. That cost was not measured.
+On a quiet machine of 32 cores, 40 million rows were indexed in 35.2, 32.4 and 35.1 s. Lookups then had medians of 1.13, 1.34 and 1.45 ms, and a p99 of 3.0 to 3.2 ms: under the target at the median, and over it in the tail.
+Writes on 2 million rows fell from 195,000 a second to 131,000, and from 157,000 to 115,000, so they lie on both sides of the 70%. The call's time limit cut the third pair off. Writes on 40 million rows, lookups beside writes, and a distant store were not timed.
+
+The buckets and the second thread were not timed apart. With no index, applying a row tests one more pointer, and a flush one empty list. That cost was not measured.
 
 ## Tests
 
