@@ -34,8 +34,8 @@ Once compaction has dropped a pointer, nothing says which key a dead value had, 
 
 So purging shipments touches no blob, but purging one document of the 3 TB would rewrite most of it.
 
-A blob's dead bytes are its size less its live bytes. When `EXPIRE` loses a race and shares a pointer, that value counts twice while both versions are kept, and could hide a dead neighbour
-from a purge whose horizon falls between the blob's ticket and that write. That is not handled.
+A blob's dead bytes are its size less its live bytes. When `EXPIRE` shares a pointer, that value counts twice, and [hid a dead neighbour](bugs/purge-misses-a-value-beside-a-shared-one.md).
+So the purge first reads the tables of pointers, and drains those blobs too.
 
 ## Figures
 

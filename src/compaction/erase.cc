@@ -1,6 +1,8 @@
 #include "compaction/erase.h"
 
 #include <algorithm>
+#include <deque>
+#include <set>
 
 #include "base/async.h"
 #include "base/hooks.h"
@@ -9,6 +11,7 @@
 #include "compaction/merge_step.h"
 #include "compaction/new_samples.h"
 #include "compaction/run_plan.h"
+#include "table/blob_format.h"
 #include "table/merging_cursor.h"
 #include "table/run_cursor.h"
 
@@ -62,6 +65,31 @@ Task<Result<std::vector<size_t>>> RunsWithRows(const Checkpoint& base, const Sli
     if (!rows->done() && !keys.EndsBefore(rows->row().key)) places.push_back(place);
   }
   co_return places;
+}
+
+// A change of expiry can give a key's next version the same pointer. That value then counts twice
+// among its blob's live bytes, which can hide a dead one.
+Task<Result<std::set<ObjectId>>> BlobsWithSharedValues(const Checkpoint& checkpoint) {
+  std::deque<std::vector<TableInfo>> pointing;
+  std::vector<std::unique_ptr<RowCursor>> cursors;
+  for (const Run& run : checkpoint.manifest().tree.row_runs) {
+    std::ranges::copy_if(run.tables, std::back_inserter(pointing.emplace_back()),
+                         [](const TableInfo& table) { return table.blob_bytes > 0; });
+    cursors.push_back(NewRunCursor(checkpoint.storage(), pointing.back()));
+  }
+  std::set<ObjectId> blobs;
+  BlobPointer newer;
+  TurnMeter turn;
+  for (const auto rows = NewMergingCursor(std::move(cursors));; rows->Next()) {
+    if (rows->waiting()) CO_RETURN_IF_ERROR(co_await rows->Load());
+    if (rows->done()) co_return blobs;
+    if (IsPointer(rows->row().kind)) {
+      CO_ASSIGN_OR_RETURN(const BlobPointer pointer, DecodeBlobPointer(rows->row().body()));
+      if (pointer.blob == newer.blob && pointer.offset == newer.offset) blobs.insert(pointer.blob);
+      newer = pointer;
+    }
+    if (turn.Spend(0)) co_await Yield();
+  }
 }
 
 }  // namespace
@@ -119,15 +147,16 @@ Task<Result<TreeEdit>> EraseSome(Job job, std::optional<KeySpan>& left) {
   co_return edit;
 }
 
-std::vector<ObjectId> BlobsWithDeadValues(const Tree& tree, Timestamp horizon,
-                                          Timestamp last_ticket) {
+Task<Result<std::vector<ObjectId>>> BlobsWithDeadValues(CheckpointPtr checkpoint, Timestamp horizon,
+                                                        Timestamp last_ticket) {
+  CO_ASSIGN_OR_RETURN(const std::set<ObjectId> shared, co_await BlobsWithSharedValues(*checkpoint));
   std::vector<ObjectId> blobs;
-  for (const BlobInfo& blob : tree.blobs) {
+  for (const BlobInfo& blob : checkpoint->manifest().tree.blobs) {
     // A client's values are written after their blob's ticket. Compaction's may be of any age.
     const bool may_be_old = blob.id.ticket <= (blob.repacked ? last_ticket : horizon);
-    if (may_be_old && DeadBytes(blob) > 0) blobs.push_back(blob.id);
+    if (may_be_old && (DeadBytes(blob) > 0 || shared.contains(blob.id))) blobs.push_back(blob.id);
   }
-  return blobs;
+  co_return blobs;
 }
 
 Task<Result<TreeEdit>> BeginDraining(Job job, std::vector<ObjectId> blobs) {

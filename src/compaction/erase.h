@@ -20,9 +20,10 @@ Task<Result<std::optional<Timestamp>>> FindLaterDeath(CheckpointPtr checkpoint, 
 Task<Result<TreeEdit>> EraseSome(Job job, std::optional<KeySpan>& left);
 
 // A blob does not say whose its dead values were. So these are all that may have one that was
-// written by `horizon`, of those whose tickets are no later than `last_ticket`.
-std::vector<ObjectId> BlobsWithDeadValues(const Tree& tree, Timestamp horizon,
-                                          Timestamp last_ticket);
+// written by `horizon`, of those whose tickets are no later than `last_ticket`. It reads
+// every table that points to a blob.
+Task<Result<std::vector<ObjectId>>> BlobsWithDeadValues(CheckpointPtr checkpoint, Timestamp horizon,
+                                                        Timestamp last_ticket);
 
 // Has compaction drain as many of these blobs, from the first on, as make one pass.
 Task<Result<TreeEdit>> BeginDraining(Job job, std::vector<ObjectId> blobs);

@@ -130,8 +130,10 @@ Task<Status> Purger::Run(Round round) {
   const Timestamp last_ticket = views_.Load()->applied_ts();
   CO_RETURN_IF_ERROR(co_await CloseTickets(last_ticket));
   if (may_have_blobs && !PLANTED_BUG("purge_leaves_blobs")) {
-    CO_RETURN_IF_ERROR(
-        co_await DrainBlobs(BlobsWithDeadValues(newest().tree, horizon, last_ticket), round));
+    auto finding = RunOn(
+        reading_, std::bind_front(BlobsWithDeadValues, checkpointer_.base(), horizon, last_ticket));
+    CO_ASSIGN_OR_RETURN(std::vector<ObjectId> blobs, co_await finding);
+    CO_RETURN_IF_ERROR(co_await DrainBlobs(std::move(blobs), round));
   }
   CO_RETURN_IF_ERROR(co_await Step(EndOfPurge));
   const CheckpointId purged = newest().last_purge;

@@ -119,6 +119,29 @@ TEST_F(Purging, FindsALargeValueWhosePointerCompactionHasDropped) {
   EXPECT_THAT(Traces(100), IsEmpty());
 }
 
+// Two versions of the neighbour point to one value, so the blob seems to have no dead bytes.
+TEST_F(Purging, FindsALargeValueBesideOneThatAChangeOfExpiryShares) {
+  Load(0, 10 * kKeys);  // So that compaction finds too little dead to act on.
+  const std::string secret = Noise(5 * kKiB);
+  secrets_[1].push_back(secret.substr(8, kSecretBytes));
+  Commit both = Write(OpKind::kPut, Customer(1), secret);
+  both.ops.push_back({.key = "neighbour", .value = Bytes(Noise(6 * kKiB))});
+  Commit renewal = Write(OpKind::kExpire, "neighbour");
+  renewal.expiries = {Expiry::After(1h)};
+  TestClient client = cluster_.follower().Connect();
+  auto answers = std::array{client.SubmitAsync(both), client.SubmitAsync(renewal)};
+  for (auto& answer : answers) ASSERT_EQ(Outcome(answer.get()), "OK");
+  ASSERT_EQ(cluster_.times_reached("expiry.pointer_shared"), 1U);
+  cluster_.Delete(Customer(1));
+  cluster_.Cycle();
+  LetRetentionPass();
+
+  ASSERT_THAT(Traces(1), IsSupersetOf({"blobs"}));
+  ASSERT_EQ(Outcome(Purge(1)), "OK");
+  EXPECT_THAT(Traces(1), IsEmpty());
+  cluster_.ExpectMatchesOracle();
+}
+
 TEST_F(Purging, FindsATableThatADeposedLeaderUploadedLate) {
   Load(0, 10 * kKeys, /*with_large_values=*/false);
   cluster_.Cycle(2);
