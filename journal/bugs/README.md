@@ -408,6 +408,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`import` dropped rows and quotes from printed tables](printed-tables-misread.md) | gone. Printed tables are now refused. | cells in such a table are no longer unquoted |
 | [`import` misread some printed tables](printed-tables-still-misread.md) | gone. Printed tables are now refused. | none |
 | [A copy whose `cluster` has the same inode number becomes a second cluster](copy-with-the-same-inode-forks.md) | fixed | moving a store's files into another folder needs one `varve takeover --store-has-moved`. Renaming the folder does not. |
+| [After a leap of the clocks and a handover, the horizon trailed too far](doubt-holds-the-horizon-at-a-handover.md) | fixed before its release | none |
 | [Deletes of expired keys took room in the leader's queue](expired-keys-fill-the-queue.md) | fixed | none |
 | [Held batches overflowed each new link, and the lead kept moving](held-batches-overflow-a-new-link.md) | fixed before its release | none |
 | [After a stall and a leap of the clocks, ages were too old](joined-line-delays-ages.md) | fixed | none |
@@ -420,6 +421,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A proxy that dropped one header hid a bucket's versioning, and acknowledged writes were lost](proxy-hides-versioning.md) | fixed, unless versioning is turned on between two trials behind such a proxy | one more request in each trial on any S3 server but Amazon's. A key for MinIO needs `s3:GetBucketVersioning`. A bucket whose versioning is on, but leaves out the store's prefix, is refused too. |
 | [A long purge was taken for a stuck leader, for ever](purge-handover-loop.md) | fixed | none |
 | [After a purge of the package, a new install never started](purge-leaves-old-cluster.md) | fixed | none |
+| [`PURGE` said `OK`, and left a large value beside a shared one](purge-misses-a-value-beside-a-shared-one.md) | fixed before its release | a purge of a range that may have had large values reads every table of pointers once more |
 | [A nearly full store keeps its reserve from a purge](purge-never-gets-the-reserve.md) | fixed | a spell of `FULL` lasts until the next flush, and after any job the next step, fit beside the reserve, and the leader writes that much more filler to find out |
 | [A follower waited for the store between records that it already held](pushed-records-wait-for-the-store.md) | fixed | none |
 | [After a pause of 40 s, a loader of `PUT`s was refused to its end](put-loader-refused-to-its-end.md) | fixed | none |

@@ -66,6 +66,17 @@ ClusterTime Origin(const Store& store, const View& view) {
   return {view.applied_ts() + behind, view.applied.gained + behind};
 }
 
+// The close of the first batch with commits that the same leader closed after it had confirmed
+// `batch`. An empty one would not do, since the timeline does not say when those were closed.
+std::optional<Timestamp> FirstCommitsAfter(const UndatedBatches& batches,
+                                           const UndatedBatch& batch) {
+  const auto later = std::ranges::find_if(batches, [&](const UndatedBatch& other) {
+    return other.epoch == batch.epoch && other.has_commits && other.changes_rows &&
+           other.confirmed_ts >= batch.closed.ts && other.closed.ts > batch.closed.ts;
+  });
+  return later == batches.end() ? std::nullopt : std::optional(later->closed.ts);
+}
+
 }  // namespace
 
 ClusterClock::ClusterClock(Store& store, const View& view)
@@ -89,12 +100,14 @@ ClusterClock::ClusterClock(Store& store, const View& view)
   for (UndatedBatch& batch : batches) {
     const bool only_refusals = batch.stamping && batch.stamping->first == batch.stamping->last;
     batch.has_commits &= batch.closed.ts > view.dated_ts && !only_refusals;
+  }
+  for (UndatedBatch& batch : batches) {
     // A date that shows a batch shows all earlier ones too.
     const bool shows_rows = batch.changes_rows || doubted == batch.epoch;
     if (batch.has_commits && shows_rows && !TellsOfConfirmation(batches, batch)) {
       doubted = batch.epoch;
       REACHED("clock.confirmation_never_logged");
-      batch.in_doubt_until = span_from_.ts;
+      batch.in_doubt_until = FirstCommitsAfter(batches, batch).value_or(span_from_.ts);
     } else if (const LateBatches::Entry* late = view.late.Find(batch.closed.ts)) {
       batch.under_way = late->earliest - late->last;
     }
