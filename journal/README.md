@@ -80,6 +80,7 @@ describes it as it is now.
 - [What happens when the store is full](full-store.md)
 - [Compaction in parts](compaction-in-parts.md)
 - [Erasing with PURGE](erasing.md)
+- [Heavy writes on a distant store](heavy-writes.md)
 - [Zstandard on the last run](zstandard-on-the-last-run.md)
 
 ## Caches
