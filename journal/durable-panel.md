@@ -27,7 +27,7 @@ How batches share a record:
 | **A slot for each object, fixed when the batch is closed** | Chosen. A candidate rebuilds the same records, so a cut keeps its slot, and can take effect at once. Only proofs, lateness and pushes had to learn timestamps. |
 
 Followers are pushed a batch when the panel confirms it, and its record again later. That doubles the bytes pushed in this mode. In return the backlog, the relays' changeover
-and the repair of gaps still go by slot alone, and a batch that goes astray costs at most a record's interval. To push only a record's header was not tried.
+and the repair of gaps still go by slot alone, and a batch that goes astray costs at most a record's interval. Records are [now pushed abridged](far-writes.md#each-change).
 
 ## What the design had not foreseen
 
