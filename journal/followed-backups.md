@@ -70,3 +70,8 @@ Each restore's digest equalled the source's.
 
 The cursor waits 1.5 s for dates, so the changes are saved that much sooner. It starts as far behind as the first backup took. Segments are saved one at a time, so that a kill leaves no hole. That
 limits a follower to what one connection carries, which on S3 we estimate at twice the main job's changes. A quiet machine, millions of rows and a day's replay were not measured.
+
+## Several pages at once
+
+A feed's next request needs its last reply, so the first version fetched one page for each round trip, where the scan had fetched several. `test_a_later_backup_fetches_its_values_side_by_side` caught that.
+Spans of time cannot share out a few large commits, since a page never splits one. So a backup reads one page of keys alone, cuts the keys into six ranges by it, and follows each on its own connection. That was not timed.

@@ -35,8 +35,9 @@ class CloneHold {
   TaskScope renewal_;
 };
 
-// Fails with kNotYet while a clone holds the store, and deletes the holds that have lapsed. `manifests`
-// is a listing of that folder, from after the root was written that allows a collection.
+// Fails with kNotYet while a clone holds the store, and deletes the holds that have lapsed.
+// `manifests` is a listing of that folder, from after the root was written that allows a
+// collection.
 Task<Status> CheckNoCloneHolds(Store& store, std::span<const ObjectInfo> manifests);
 
 }  // namespace varve

@@ -26,6 +26,8 @@ Result<Changes> ParseChanges(Bytes reply, bool with_old, bool with_expiries) {
 Task<Result<Changes>> Feed::Next() {
   Request request{"CHANGES", fmt::to_string(position_.value), "LIMIT", "16000", "WITHEXPIRES"};
   if (!options_.prefix.empty()) request.insert(request.end(), {"PREFIX", options_.prefix});
+  if (!options_.from.empty()) request.insert(request.end(), {"FROM", options_.from});
+  if (!options_.before.empty()) request.insert(request.end(), {"BEFORE", options_.before});
   if (options_.keys_only) request.emplace_back("KEYSONLY");
   if (options_.with_old) request.emplace_back("WITHOLD");
   CO_ASSIGN_OR_RETURN(Bytes reply, co_await client_.Call(std::move(request)));

@@ -31,8 +31,11 @@ struct Changes {
 
 Result<Changes> ParseChanges(Bytes reply, bool with_old, bool with_expiries = false);
 
+// A bound is left out if it is empty.
 struct FeedOptions {
   std::string prefix;
+  std::string from;
+  std::string before;
   bool keys_only = false;
   bool with_old = false;
 };

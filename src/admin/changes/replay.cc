@@ -79,9 +79,9 @@ Task<Result<RowBatch>> ChangeSource::Next() {
     met_damage_ = saved.Is(ErrorCode::kCorrupt) || saved.Is(ErrorCode::kNotFound);
     co_return saved;
   }
-  client::Feed feed(*cluster_, position_, until_);
-  CO_ASSIGN_OR_RETURN(client::Changes page, co_await feed.Next());
-  position_ = page.until;
+  if (!feed_) feed_.emplace(*cluster_, position_, until_);
+  CO_ASSIGN_OR_RETURN(client::Changes page, co_await feed_->Next());
+  if (feed_->done()) position_ = until_;
   co_return RowsOf(std::move(page));
 }
 

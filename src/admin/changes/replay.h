@@ -3,8 +3,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "admin/change_copier.h"
+#include "admin/changes/split_feed.h"
 #include "admin/changes/trail.h"
 #include "admin/overlap.h"
 #include "admin/tree_writer.h"
@@ -14,8 +16,8 @@ namespace varve {
 
 RowBatch RowsOf(client::Changes page);
 
-// The changes after one timestamp and up to another, in order: a trail's as far as that goes, and
-// then a cluster's.
+// The changes after one timestamp and up to another, each key's in order: a trail's as far as that
+// goes, and then a cluster's.
 class ChangeSource {
  public:
   // `cluster` may be null if the trail reaches `until`.
@@ -40,6 +42,7 @@ class ChangeSource {
   size_t taken_ = 0;
   bool met_damage_ = false;
   Overlap<Result<Bytes>> loads_;
+  std::optional<SplitFeed> feed_;
 };
 
 struct ReplayOptions {
