@@ -6,10 +6,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
-#include <rapidjson/memorystream.h>
-#include <rapidjson/reader.h>
-#include <rapidjson/writer.h>
 
+#include "admin/transfer/json_library.h"
 #include "admin/transfer/text.h"
 
 namespace varve::transfer {

@@ -1,12 +1,8 @@
 #include "admin/transfer/json_lines.h"
 
 #include <absl/strings/escaping.h>
-#include <rapidjson/error/en.h>
-// RapidJSON 1.1 asks whether its empty stack has room by adding to a null pointer.
-#pragma clang attribute push(__attribute__((no_sanitize("pointer-overflow"))), apply_to = function)
-#include <rapidjson/reader.h>
-#pragma clang attribute pop
 
+#include "admin/transfer/json_library.h"
 #include "admin/transfer/line_reader.h"
 #include "admin/transfer/text.h"
 

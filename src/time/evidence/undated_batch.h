@@ -30,7 +30,7 @@ struct UndatedBatch {
   bool changes_rows = true;
   Timestamp confirmed_ts;  // By its leader, when that closed it.
   Instant applied_at;      // No LATEST read that was sent after this lacked it.
-  // The next leader's first timestamp, if the log does not say when the batch was confirmed.
+  // A timestamp by which the batch was confirmed, if the log does not say when that was.
   std::optional<Timestamp> in_doubt_until;
   // It may have taken effect before its record landed (H2).
   bool may_precede_record = false;
