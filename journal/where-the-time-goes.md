@@ -253,3 +253,7 @@ Far it took 42.4, 42.4 and 43.5, against 42.0 and 42.9 in two runs. That is with
 The last run on separate machines failed 5.5% of writes, with the tunnels full of peers' copies. Ranges now have owners, who also compact them, and reads are routed.
 Do the failures end, and is `LATEST` within 2 and 3 times the floor? And does `durability deputies` keep every acknowledged write through real power cuts, which one machine cannot make?
 It takes the same 31 machines to compare with the last run.
+
+## A carrier's load on one machine
+
+How much of a million reads and 100,000 writes a second do 32 cores carry, when each of 16 nodes caches a tenth, and what breaks first? That needs a machine with nothing else on it.
