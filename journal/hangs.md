@@ -34,6 +34,8 @@ Without the 5 s, a disk that answers every read just too late would delay nearly
 writes only stop the filling, because a disk that is behind with writes may still read well. A disk that
 is set aside reports no budget. Otherwise each pickup would wait its 3 s for copies that cannot land.
 
+Reads that the page cache can answer never wait, so they go on meanwhile. [The 3 TB](three-terabytes.md#the-run-on-a-machine-of-its-own) showed what it cost to stop those too.
+
 Opening and closing the cache run on other threads, and are left behind after 3 s. A thread that the
 kernel holds uninterruptibly still keeps the process from being reaped, though its ports are closed.
 

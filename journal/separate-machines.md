@@ -1,6 +1,6 @@
 # Separate machines
 
-What only showed with one node on each machine. `docs/machines.md` has the machines and the current figures.
+What only showed with one node on each machine. `docs/machines.md` has the current figures, and [the last section](#the-runs-that-followed) those of that time.
 Each figure below is from one run, on 4-core nodes unless it says otherwise.
 
 ## Cache fills starved the log
@@ -219,3 +219,166 @@ not minutes. It was not tried.
 - Let followers that fall behind with their copies slow compaction, and run the peak for an hour.
 - Write latency at 4, 16 and 64 nodes was last measured before uploads were paced.
 - Not tried: 400,000 documents, and MinIO on several machines.
+
+## The runs that followed
+
+These are of builds from before 0.2.0, with trusted clocks. Sixteen nodes
+carried the peak on 40 million rows for five minutes with no wrong answer, no failure, and a read p99 of
+48 ms. **No run was "held"**: at the peak's rate a bare TCP echo between these machines had a p99 of 21 ms,
+and the limit is 7.5.
+
+| Target | Result |
+| --- | --- |
+| The main job is held | Missed. [The rates are carried](#the-main-job), and so is twice the peak on fewer rows. |
+| Read capacity grows at 85% of linear, toward 3.5 million a second | Met: [94% from 4 to 64 nodes](#scale), and 7.2 million |
+| Write latency stays level | Missed. Its p50 rose by about half from 4 nodes to 16, and in one run of two again to 64. |
+| The leader's CPU and bytes grow by at most 25% from 16 to 64 nodes | Met on the mean of three runs: -5% and +15%. The worst pair's bytes grew 27%. |
+| The store serves each piece about once | Met: [12 GB for 16 cold nodes](#cold-nodes) |
+| Cold nodes do not swamp the store or starve the log | Met for one node. With all 16 at the peak the log went on, but requests failed for 36 s. |
+| No fault makes an answer wrong or loses a write | [Met](#faults-at-the-peak) |
+
+### The machines
+
+Virtual machines on AMD EPYC, with 4 GiB of memory a core, 24 GB of free disk, and Linux's BBR. There were
+sixteen nodes of 5 cores, 14 drivers of 3, and one MinIO of 8. The network ran through tunnels, with an MTU
+of 60,000, and a tunnel can use only one core. **Speeds vary between such machines and between runs, by up to
+a factor of two.** Waits are in milliseconds, and each figure is from one run unless it says otherwise.
+
+| Bare | These machines | A slower set of them |
+| --- | --- | --- |
+| Round trip, idle: p50 | 1.0 to 1.9 | 2.6 to 4.6 |
+| Echo at a fifth of the peak's rate: p50, p99, p99 in the worst second | 1.1, 2.5, 3.6 | 2.0, 7.8, 11 |
+| The same at the peak's rate | 2.6, 21, 26 | 6.7, 26, 30 |
+| Sending to one host, and to three at once, in MB/s | 262, 574 | 46, 234 |
+| Creates of 32 KiB, four at once: p50, and a second | 4.4, 696 | 9.2, 405 |
+| Gets of 4 KiB a second, 64 at once | 5,788 | 3,829 |
+| Gets of 1 MiB a second, eight at once | 385 | 94 |
+
+The echo's figures are the median driver's, in Python.
+
+### The main job
+
+The nodes had two serving threads, 5 GiB of memory cache and 18 GiB of disk cache, which was filled first. There
+were 40 million rows but only 20,000 documents, for want of disk. The run is from commit 644a632.
+
+| The peak, for five minutes | A second | p50 | p99 | p99.9 | Longest | Limit, with the round trips |
+| --- | --- | --- | --- | --- | --- | --- |
+| `LATEST` reads | 259,875 | 11 | 53 | 154 | 635 | 12.5 for the p99.9 |
+| Past reads | 86,625 | 5.3 | 24 | 86 | 402 | The same |
+| Writes | 24,750 | 28 | 115 | 260 | 557 | 60.5 for the p99 |
+| Documents | 3,750 | 15 | 78 | 188 | 1,326 | The same |
+
+The reads' p99 was 32 in the median second and 283 in the worst, against a limit of 7.5. None of the 63
+million answers and scanned rows that were judged was wrong. A driver judges only [its own keys](../docs/benchmark.md#a-running-cluster-from-several-machines)
+exactly, and the others' for their bytes and order. Six scans of 10 million rows each kept their pace of 90 s, across 7 to 10 pickups. Varve used
+1.4 cores on the leader and 1.0 to 1.3 on a follower, and the tunnels 0.6 to 0.7 more. The store took 430
+creates and 390 gets a second.
+
+At a fifth of the peak, over 42 s, the reads' p99 was 11 in the median second and 18 in the worst.
+
+**The next five minutes were much worse.** That run used `--avoid-leader`. Compaction worked much harder, and
+the tables grew to 14 GiB, about the most that [these disk caches keep whole](../docs/stores.md#the-shared-cache). What each
+follower took from its peers rose from 30 MB/s to 50 and then 80. The two slowest machines fell behind, with a read p99 of up
+to 6.6 s for spells, while the other thirteen mostly had 20 to 130 ms. Then the store's disk filled, and the run was
+abandoned. No answer was wrong. [Sizing](../docs/sizing.md) asks for 30 GiB of disk cache, which these machines lacked.
+
+#### Raising the load
+
+Short runs with 2 million rows. No request failed, and no answer was wrong.
+
+| Times the peak | Machines, commit | Reads, commits a second | `LATEST` p50, p99 | Writes' p50, p99 |
+| --- | --- | --- | --- | --- |
+| 2 | These, ba3e1f6 | 693,000, 49,300 | 46, 174 | 101, 1,016 |
+| 1 | Others, ff2b447 | The full rates | 24, 117 | 63, 182 |
+| 1.5 | The same | The full rates | 54, 181 | 131, 295 |
+| 2, with `--avoid-leader` | The same | The full rates | 39, 281 | 100, 549 |
+
+The first row is void, since the drivers were themselves 11 ms late. The other rows give the median driver's waits.
+
+**The bottleneck is the leader's link**, which carries every write, the log, and the leader's share of the
+reads. In runs at the peak, at commit a53f65b, keeping clients off the leader took its tunnel from
+75% busy to 35%. The p99 of `LATEST` fell from 82 or more to 41, and that of writes from 229 or more to 76.
+[`/readyz/follower`](../docs/operations.md#watching) routes clients that way. `--fan-out 4` gained nothing.
+
+### Scale
+
+Rows in memory, with no documents or scans, in runs of about 10 s. The first three groups have two runs on
+4-core nodes, at commit 1c08235. The last has three, with followers of 2 cores, at 0094fbf.
+
+| | 4 nodes | 16 nodes | 64 nodes |
+| --- | --- | --- | --- |
+| **120,000 reads a second offered to each node, and 2,000 writes in all** | | | |
+| Millions of reads answered a second | 0.47, 0.48 | 1.87, 1.86 | 7.13, 7.20 |
+| **55,000 reads for each node, and 25,000 writes** | | | |
+| Millions of reads answered a second | 0.22, 0.22 | 0.88, 0.88 | 3.50, 3.45 |
+| `LATEST` p50 | 11, 10 | 16, 18 | 16, 26 |
+| Write p50 | 26, 22 | 31, 40 | 31, 52 |
+| **5,000 reads for each node, and 25,000 writes** | | | |
+| Write p50 | 23, 16 | 29, 32 | 23, 54 |
+| Write p99, on the worst driver | 256, 47 | 672, 135 | 451, 145 |
+| **The same load: the leader** | | | |
+| Varve's cores | 1.00, 1.19, 1.09 | 1.11, 1.14, 1.14 | 1.01, 1.13, 1.08 |
+| Records and replies to followers, MB/s | 11, 11, 11 | 57, 57, 57 | 79, 70, 74 |
+| All that it sent, MB/s | 29, 42, 33 | 80, 86, 90 | 99, 94, 101 |
+
+The reads that were not answered were never sent, because 1,024 were already waiting on their connection. The
+limit was the drivers and their links, with Varve at about one core a node or less, so these capacities are
+lower bounds. They are far past the limit on waits.
+
+Killing and restarting a relay among 64 nodes cost the others no failure. Their longest wait in that run was
+0.27 s. [The simulator](../docs/simulation.md) runs 256 nodes.
+
+### Cold nodes
+
+The main job's nodes and data, with [the shared cache](../docs/stores.md#the-shared-cache), at commits 644a632 and ba3e1f6.
+Times run from the nodes' start.
+
+| Starting with an empty disk | Ready after | Then | From the store |
+| --- | --- | --- | --- |
+| One node, at a fifth of the peak | 0.5 s | No request failed there. Its reads' p99 was about 2 s for 5 s, under 30 ms in most seconds from 22 s, and as before the restart from 81 s, when it held all tables. Like its peers, it never met the limit. | 0.1 GB, and 13 from peers |
+| All 16, idle | 0.3 to 0.5 s | Every node held all tables after 68 to 96 s. | 12.1 GB |
+| All 16, at the peak | 1.5 to 6.4 s | Most requests failed for 19 s, and some for 36 s. The backlog was gone after 42 s. The reads' p99 then stayed near 115 ms, while the disks filled at about 60 MB/s. | 14.5 GB in 30 s, at up to 7,700 gets a second |
+
+The last run kept one leader throughout, and none of its 48 million judged answers was wrong. Without the shared cache,
+4-core nodes did not recover in 90 s, and made 26,000 gets a second.
+
+### Faults at the peak
+
+Sixteen nodes with 2 million rows, 4,000 documents and a 1 s lease, at commit ba3e1f6. **None of 25 million
+judged answers was wrong**, and the final scans found every acknowledged write. A power cut dropped the machine's
+unsynced writes, MinIO's and the caches' alike. Faults lasted 2 to 8 s.
+
+The waits are the longest that were answered for rows, in seconds, on the nodes that were not struck. Nothing is
+retried, so requests to a dead or cut-off node also failed.
+
+| Fault | `LATEST` | Past reads | Writes | Failed on those nodes |
+| --- | --- | --- | --- | --- |
+| None | 0.1 | Under 0.1 | 0.2 | 0 |
+| Power cut: the leader | 1.5 | 0.1 | 1.6 | 0 |
+| Power cut: a follower | 0.1 | 0.1 | 0.2 | 0 |
+| Power cut: the store | 2.8 | 0.3 | 3.5 | 11,500, over 6 s |
+| Power cut: the store and every node | 12 | 12 | 7.4 | Most until 3 s after they started, and some for 17 s |
+| A follower cut off from peers and store | 0.2 | 0.3 | 0.2 | 7, on one node |
+| The leader cut off from its peers | 1.4 | 0.3 | 1.5 | 0 |
+| The same, only in what it sends | 1.4 | 0.2 | 1.5 | 0 |
+| The leader cut off from the store | 0.9 | 0.6 | 1.4 | 0 |
+| The leader paused, and resumed | 1.5, and 6.4 for one driver at one node | 0.2 | 1.5 | 29, the same |
+| `STEPDOWN`, the best and worst of five | 0.2, 0.5 | 0.2, 0.5 | 0.2, 0.4 | 0 |
+| The leader's disk at 20 operations a second | 0.2 | 0.1 | 0.3 | 0 |
+| The leader's clock an hour ahead, and back | 0.2 | 0.1 | 0.4 | 0 |
+| 2% of every node's packets lost | 0.4 | 0.4 | 0.4 | 0 |
+| All 16 restarted, 3 s apart (all nodes counted) | 1.0 | 1.0 | 0.9 | 2,600 of 21 million |
+| A machine destroyed, and an empty one started 48 s later | 0.4 | 0.3 | 0.3 | 0 |
+
+The cut-off follower refused 138,000 `LATEST` reads, and served over nine in ten of its past reads. The empty
+machine was ready 2.9 s after it started. In a worse run, on other machines and at commit 999827f, the faults that change the
+leader held writes for up to 3.1 s, a rolling restart held reads for 3.5 s, and the store's power cut failed
+133,000 requests. With MinIO's default idle timeout, one power cut of the leader cost 15 s.
+
+### Known limits
+
+- After a change of leader, all the held reads are answered at once. Where that burst overflows the network's queues,
+  a connection can lose the same packet several times, and TCP doubles its wait each time. That is the likely cause
+  of the 6.4 s above.
+- A node that is copying tables answers more slowly, since the copies share its link.
+- One MinIO server was the whole store, and no run had the full 400,000 documents.

@@ -254,6 +254,73 @@ The last run on separate machines failed 5.5% of writes, with the tunnels full o
 Do the failures end, and is `LATEST` within 2 and 3 times the floor? And does `durability deputies` keep every acknowledged write through real power cuts, which one machine cannot make?
 It takes the same 31 machines to compare with the last run.
 
+One run each of 8473f81c. Unlike the last, it had the nodes' default caches and threads: 1 GiB of memory, 10 of disk, and four serving threads. One node on the store's machine loaded the rows, and the sixteen then filled their disks, which showed [a bug](bugs/ranges-begin-behind-a-stale-queue.md).
+**These machines were the worst yet.** The floor had a p50 of 13 and a p99 of 250. Replacing the four nodes from which their hosts took most gave 10 and 254, since the crowding moved about. So this is no fair pair with the last run, and **it cannot say whether the build is worse or only the machines.**
+
+**Both targets are missed, and more writes failed than ever: 60%.** No answer of 52 million was wrong, and the lead stayed put.
+
+| Request | The limit for the p50 | p50 | p99 | Times the floor: p50, p99 |
+| --- | --- | --- | --- | --- |
+| A read of the past | 11: the floor | 21 | 3,539 | 2.0, 14 |
+| `LATEST` | 14: and two round trips of 2 ms | 78 | 4,325 | 7.5, 17 |
+| A write | 26: the floor, one round trip, and three idle requests to the store | Failed | Failed | |
+
+Half of the nodes had a read p99 within 2,360. It failed on the leader and one follower.
+
+| Machine | Computing | Kernel, mostly sending | Waiting for the disk | Taken by the host | Idle |
+| --- | --- | --- | --- | --- | --- |
+| The leader | 27% | 44% | 0% | 12% | 17% |
+| The mean follower | 22% | 41% | 0% | 12% | 25% |
+| The store | 30% | 23% | 4% | 21% | 21% |
+
+A second run of 150 s sent the leader no clients. Its first minute shows what they cost, on the same machine:
+
+| The leader | With its sixteenth of the clients | With none, in the first minute |
+| --- | --- | --- |
+| Serving | 0.64 + 2.43 | 0.05 + 0.09 |
+| Protocol | 0.17 + 0.55 | 0.37 + 0.27 |
+| The log's requests to the store | 0.11 + 0.46 | 0.26 + 0.28 |
+| Proofs | 0.14 + 0.56 | 0.23 + 0.31 |
+| MB/s from its peers | 13 | 1 |
+| A create of the log, and a look | 146, 47 | 51, 15 |
+| Commits a second | 10,000 | 22,600 |
+| Writes that failed | 60% | 3% |
+
+**Writes waited for the log, and the log for a core.** The leader owns no range, so its 20,000 reads a second are not routed, and in one sample made 3,600 fetches from peers. Its tunnel took 1.3 cores at a higher priority.
+The log's threads got half the time that they take without clients, and moved 11 records a second in that sample, against 33. Followers shed the writes that did not fit.
+
+**Owners did cut the copies.** A follower took 13 MB/s from its peers, or 8 in the second run, where the last run had 30. It still sent 50 MB/s, mostly replies, and its serving threads waited twice as long as they ran.
+
+**A starved leader keeps the lead.** After that first minute its host took 62 to 68% of its machine. It went on answering, so it was replaced only 80 s later. In the last 90 s, 56% of writes failed, and 35% in the whole run.
+
+**What to do next,** in order:
+
+1. Have a leader whose log waits for a core refuse or slow its own readers, or run its serving threads at a lower priority. Short slices for the log were not enough.
+2. Have a leader step down when it has long been short of CPU and a follower is not.
+3. Run the last build and this one in turn, on machines whose floor is steady, and with two serving threads beside four.
+
+**Power cuts.** With `durability deputies`, at half the peak, the leader, then all seats, then all nodes lost their unsynced writes. [Separate machines](../docs/machines.md#power-cuts) has the times. Each time the seats held one or two records that the store lacked, and none was lost.
+No machine rebooted, so the wait of 32 s after a reboot was not tried, and the store was not cut. Requests failed between the cuts too: 3.3 million in all, 1.5 million of them on the starved machine above.
+
 ## A carrier's load on one machine
 
 How much of a million reads and 100,000 writes a second do 32 cores carry, when each of 16 nodes caches a tenth, and what breaks first? That needs a machine with nothing else on it.
+
+**The 100 million rows were not run.** They need 46 GB of disk and about 80 of memory, and the machine had 24 and 64. So this is `bench/scale/run carrier --size 0.3`, once, at 8473f81c: 30 million rows, loaded in 113 s, and 0.9 GB of disk cache for each node.
+A node's 1 GiB of memory is then as large as its disk, which flatters it. Each step was timed for 45 s, which cannot show that tables stay level. No answer was wrong. [Sizing](../docs/sizing.md#a-carriers-load) has the rates and waits.
+
+| Reads and writes offered, in thousands | 250, 25 | 500, 50 | 100, 100 | 1,000, 100 |
+| --- | --- | --- | --- | --- |
+| The machine: computing, kernel, withheld, idle, in % | 27, 32, 16, 25 | 42, 33, 6, 20 | 45, 26, 1, 27 | 57, 24, 0, 18 |
+| A follower's serving thread | 0.62 + 0.11 | 0.78 + 0.08 | 0.60 + 0.22 | 0.76 + 0.12 |
+| The leader's serving thread | 0.62 + 0.20 | 0.75 + 0.21 | 0.54 + 0.34 | 0.63 + 0.35 |
+| Its protocol thread | 0.42 + 0.26 | 0.48 + 0.37 | 0.55 + 0.42 | 0.52 + 0.45 |
+| The generator | 5.1 + 4.1 | 5.6 + 5.2 | 3.5 + 6.9 | 4.1 + 5.9 |
+| A `LATEST` read's mean wait within a follower, and within the leader | 5.6, 10 | 6.6, 268 | 12, 15 | 18, 2,241 |
+| Nodes' read p99: half, 90%, last | 108, 113, 168 | 471, 520, 2,750 | 164, 221, 227 | 29,400, failed, failed |
+| Peer fetches for a read, with the lookups of writes | 0.10 | 0.09 | 0.75 | 0.14 |
+| Table bytes that a node copied for a write | 22 | 23 | 32 | 103 |
+
+**The leader's own readers break first,** as on separate machines. At half the carrier's load its serving thread was running or ready 96% of the time, and it fetched 26 MB/s from its peers.
+**Then its protocol thread,** which ran or was ready 97% of the time, stopped commits at 67,000 to 69,000 a second. Compaction had no backlog left after those steps' checks.
+The generator waited for cores about as long as it ran, or longer, so most of the reads' tail is outside the nodes. In the last step it could not send all that was due, so that step shows only that the machine is too small.
