@@ -22,3 +22,6 @@ Each was in doubt until the new leader's start, and the horizon keeps what an ag
 A cluster that is idle from the leap until the handover has no such batch, and its doubt lasts until the new leader's start, as before.
 
 **Test.** `DoubtAtAHandover.HoldsTheHorizonOnlyUntilTheLogShowsALaterWrite`. With a limit of 3 s, the horizon trailed by 3.3 to 3.6 s without the fix, and by 2.7 with it.
+
+**The fix first broke three of CI's seeds:** 169, 295 and 1667 had an age that was too old. An age steps back to just before a batch in doubt, and that timestamp was then tested against the holds as if it were the time.
+Now that neighbours' doubts end apart, it fell into an earlier one. Holds are now tested at the age's own time.

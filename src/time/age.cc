@@ -25,6 +25,8 @@ Result<Timestamp> InEffectAt(Timestamp ts, const View& view, const auto& at_age)
   // Releases up to 0.3.0 did not log which writes were late.
   if (calendar.lines.empty()) return NotYet();
   if (ts < calendar.lines.front().from) return Blurred();
+  // Before `ts` moves, or it could fall within an earlier batch's hold, which has ended.
+  const Timestamp held_back = calendar.InEffectAt(ts, view.dated_ts);
   if (const std::optional<Timestamp> blurred = calendar.BlurredFrom(ts)) {
     // Those commits may have been acknowledged, so they can be left out only for kMaxLag.
     const Result<Timestamp> earlier = at_age(*blurred - 1us);
@@ -32,7 +34,7 @@ Result<Timestamp> InEffectAt(Timestamp ts, const View& view, const auto& at_age)
     ASSIGN_OR_RETURN(ts, earlier);
     REACHED("read.leaves_out_write_in_doubt");
   }
-  std::optional<Timestamp> in_effect = calendar.InEffectAt(ts, view.dated_ts);
+  std::optional<Timestamp> in_effect = std::min(ts, held_back);
   if (in_effect == ts) in_effect = view.late.InEffectAt(ts, view.dated_ts);
   if (!in_effect) return NotYet();
   if (*in_effect < ts) REACHED("read.leaves_out_late_write");
