@@ -80,6 +80,7 @@ describes it as it is now.
 - [What happens when the store is full](full-store.md)
 - [Compaction in parts](compaction-in-parts.md)
 - [Erasing with PURGE](erasing.md)
+- [Where a write waits on a distant store, and the designs of a commit against each other](far-writes.md)
 - [Heavy writes on a distant store](heavy-writes.md)
 - [Zstandard on the last run](zstandard-on-the-last-run.md)
 
@@ -184,4 +185,5 @@ describes it as it is now.
 - [A review of the fixes of lost data and wrong answers in 0.5.0](review-of-the-loss-fixes.md)
 - [An audit of deadlines, deputies and the wider log](audit-of-deadlines-and-deputies.md)
 - [A review of the feed, expiry, counters and filters](review-of-four-features.md)
+- [A model-made review of previews, tails and compaction on owners](review-of-previews.md)
 - [A model-made review of clones, backups, revert, indexes and PURGE](review-of-clones-and-backups.md)

@@ -213,3 +213,19 @@ put into their steps they still pass. With the stop moved beyond a hold, the two
 The test of a stalled store on the status page was tried with it, and left as it was. The page itself waits on a timer, and a sleep that runs over only makes the lease older.
 
 Two tests of TLS goodbyes still try again. The node judges the quiet before a close by the kernel's clock, which a test cannot stop, and rightly refuses if it was 0.1 s late to look.
+
+### With indexes, clones and previews
+
+| Commit | Outcome | Cause |
+| --- | --- | --- |
+| fefb5b02 | The ASan build failed, so no test ran | The simulated seats used code that their library did not link. Only that build noticed. |
+| 9d011bb8 | 92 tests and the lint failed, in 1,589 s | Four causes, below |
+
+| What failed | Cause |
+| --- | --- |
+| 87 tests under UBSan | The CSV export included RapidJSON without the importer's exemption for its stack. The linker kept the export's copy of each function, so every import of JSON Lines stopped. One header now includes it. |
+| One test, in each of four runs | Backups from the feed [fetched one page at a time](followed-backups.md#several-pages-at-once). |
+| The fault run with deputies on MinIO | [A doubt held the horizon](bugs/doubt-holds-the-horizon-at-a-handover.md). That bug was older, and needs three faults within a second. |
+| The lint | One comment was too long. |
+
+No test was changed for any of them. The first two would have shown in a minute, had the tests of the old feature been run beside those of the new.

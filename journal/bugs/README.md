@@ -5,6 +5,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
+| [Owners stocked at 0.5 MB/s when ranges began behind a backlog](ranges-begin-behind-a-stale-queue.md) | open | time. An owner lacked its tables for minutes, so its readers went to the store. |
 | [Fresh seeds that fail since the durable panel](seeds-after-the-durable-panel.md) | mostly fixed. Six rare refusals are open. | none yet |
 | [Ages across a recovered tail were refused, and the clocks were blamed](recovered-tail-blames-the-clocks.md) | the error is fixed. The refusal stays, as a limit of `durability deputies`. | none |
 | [Just after a stall of the store, an age gets ERR though the clocks are right](ages-refused-after-a-stall.md) | open | none yet |

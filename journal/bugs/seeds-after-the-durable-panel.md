@@ -51,3 +51,5 @@ After the fixes, fresh seeds ran on the newest commit, from 4da2b2f9 to 8473f81c
 | `--durable` | 22,800 | 5 |
 | `--deputies` | 5,400 | 0 |
 | `--failing-minio` | 5,400 | 6 |
+
+At 61c955f8 none of 18,000 more failed: 6,000 from 618209007, 8,000 with `--deputies` from 129952227, and 4,000 with `--durable` from 719393845.
