@@ -87,7 +87,22 @@ fs::path NotesFor(const std::string& path) {
   return disk == std::string::npos ? fs::path() : NotesOf(path.substr(0, disk + kDiskName.size()));
 }
 
+// Empties `directory`, and keeps each folder that was in it, so that its inode can come back.
+void SetFoldersAside(const fs::path& notes, const fs::path& directory) {
+  for (const fs::path& entry : std::set<fs::path>(fs::directory_iterator(directory), {})) {
+    if (fs::is_directory(fs::symlink_status(entry))) {
+      SetFoldersAside(notes, entry);
+      fs::rename(entry, notes / (InodeOf(entry) + ".folder"));
+    } else {
+      fs::remove(entry);
+    }
+  }
+}
+
 void Rebuild(const fs::path& notes, const std::string& inode, const fs::path& directory) {
+  if (const fs::path kept = notes / (inode + ".folder"); fs::exists(kept)) {
+    fs::rename(kept, directory);
+  }
   fs::create_directory(directory);
   std::ifstream entries(notes / inode);
   bool is_directory = false;
@@ -96,7 +111,7 @@ void Rebuild(const fs::path& notes, const std::string& inode, const fs::path& di
     if (is_directory) {
       Rebuild(notes, child, directory / name);
     } else if (std::ifstream(notes / child) >> size) {
-      // A file keeps its inode, as on a real disk. A copy would look like a store that was moved.
+      // It keeps its inode, as a folder does. A copy would look like a store that was moved.
       fs::create_hard_link(notes / (child + ".bytes"), directory / name);
       fs::resize_file(directory / name, size);
     } else {
@@ -131,7 +146,8 @@ extern "C" int fdatasync(int fildes) { return fsync(fildes); }
 extern "C" void CutPower(const char* fake_disk) {
   const fs::path notes = NotesOf(fake_disk);
   const std::string root = InodeOf(fake_disk);
-  fs::remove_all(fake_disk);
+  fs::create_directory(notes);
+  SetFoldersAside(notes, fake_disk);
   Rebuild(notes, root, fake_disk);
 
   fs::remove_all(notes);
