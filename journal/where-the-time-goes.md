@@ -189,7 +189,7 @@ The first guess was that a get which loses to a late peer is dropped with its co
 ## Far, at full size, at 35d57a81
 
 Since 3d1d9db4, the flood is fixed, the log and proofs have short slices, and ranges have [owners](owners.md). The two ran in turn on a quiet machine, three times each, with 40 million rows and default settings, for 75 s.
-[Performance](../docs/performance.md#a-store-25-ms-away) has the commands and each run's waits. No answer was wrong. **Nothing fails now, and the lead stays put, but the peak is not held.**
+[Performance](../docs/performance.md#a-store-25-ms-away) has the commands. The newer build's reads had a p99 of 23, 19 and 51, and 55, 63 and 115 in the worst second. No answer was wrong. **Nothing fails now, and the lead stays put, but the peak is not held.**
 No run parted the changes, so the gain is of all together. Where a cell has three figures, they are the runs in order. A thread's figure is the median run's.
 
 | | The limit, and how it is counted | 3d1d9db4 | 35d57a81 | Times the limit, in the median run |
@@ -324,3 +324,53 @@ A node's 1 GiB of memory is then as large as its disk, which flatters it. Each s
 **The leader's own readers break first,** as on separate machines. At half the carrier's load its serving thread was running or ready 96% of the time, and it fetched 26 MB/s from its peers.
 **Then its protocol thread,** which ran or was ready 97% of the time, stopped commits at 67,000 to 69,000 a second. Compaction had no backlog left after those steps' checks.
 The generator waited for cores about as long as it ran, or longer, so most of the reads' tail is outside the nodes. In the last step it could not send all that was due, so that step shows only that the machine is too small.
+
+## Near and far, at full size, at f1ebd51d
+
+d3e9ee37 and f1ebd51d ran far in turn on a quiet machine, three times each, with 40 million rows and default settings, for 75 s. Then the newer ran near, once, for five minutes.
+[Performance](../docs/performance.md#method) has the commands and each run's waits. No answer was wrong, nothing failed, and the lead stayed put. **Far, the reads' p99 fell from 22 to 36 ms to 13 to 15, but the peak is held neither far nor near.**
+No run parted the changes, so the gain is of all together. [Previews](previews.md#what-each-change-gains) has each by itself. There was no time for `durability deputies`. A thread's figure is the median of its runs.
+
+| | The limit, and how it is counted | Far, d3e9ee37 | Far, f1ebd51d | Near, f1ebd51d | Times the limit: far, near |
+| --- | --- | --- | --- | --- | --- |
+| A read of the past: p50 | 1.05: the floor | 2.7, 1.8, 1.7 | 1.7, 1.7, 1.8 | 1.5 | 1.6, 1.4 |
+| Its p99 | 1.65: the floor | 30, 21, 17 | 10, 9.6, 11 | 6.5 | 6.2, 4.0 |
+| `LATEST`: p50 | 1.05: the floor | 6.0, 4.0, 3.7 | 3.2, 3.2, 3.4 | 2.1 | 3.1, 2.0 |
+| Its p99 | 1.65: the floor | 37, 26, 23 | 14, 14, 16 | 8.7 | 8.6, 5.3 |
+| A write: p50 | 26 far and 3.0 near: the floor, and one create | 143, 141, 139 | 143, 145, 145 | 6.7 | 5.6, 2.3 |
+| Each node's read p99: half | 1.65: the floor | 35, 25, 21 | 13, 13, 15 | 7.9 | 7.8, 4.8 |
+| 90% | The same | 40, 31, 24 | 15, 16, 18 | 9.2 | 9.7, 5.6 |
+| The last | The same | 49, 45, 319 | 45, 22, 20 | 9.5 | 13, 5.7 |
+| The median second's p99, with a pickup | | 40, 36, 21 | 17, 14, 20 | 7.5 | |
+| Without | | 26, 17, 17 | 9.6, 10, 12 | 6.1 | |
+| A follower: µs a request | 12.6: the floor | 47.4, 46.2, 45.9 | 44.0, 44.5, 45.1 | 36.4 | 3.5, 2.9 |
+| Serving | | 0.75 + 0.13 | 0.77 + 0.09 | 0.81 + 0.01 | |
+| Sharing | | 0.23 + 0.24 | 0.17 + 0.12 | | |
+| The leader: serving | | 0.78 + 0.11 | 0.80 + 0.10 | 0.61 + 0.07 | |
+| Protocol | | 0.47 + 0.26 | 0.51 + 0.19 | 0.94 + 0.02 | |
+| Proofs | | 0.66 + 0.18 | 0.71 + 0.13 | 0.72 + 0.05 | |
+| Sharing | | 0.37 + 0.36 | 0.33 + 0.29 | | |
+| Work in turns of over 2 ms, in s a second on all nodes | | 3.3, 2.7, 2.5 | 1.3, 1.4, 1.9 | 0.46 | |
+| The machine: computing, kernel, idle, in % | | 37, 46, 17 | 36, 45, 18 | 29, 43, 25 | |
+| Loading, in s | | 147, 139, 137 | 128, 131, 133 | 113 | |
+
+The floor is the newer build's. Its p50 was 0.80 before, and probably rose because it shares the serving thread's longer pause. So these ratios are about a quarter kinder than those at 35d57a81.
+
+**Far, pickups make the worst seconds.** Of each run's five worst, 13 of the 15 had a pickup or came straight after one. The host withheld at most 0.04 of a core in them.
+In the worst of all, the leader alone stalled, with a p99 of 303 against 12 on the next node. The old build's 688 was the leader alone too, so previews did not bring that. In the other two runs' worst seconds all nodes had just picked up, and the median node had 45 and 21.
+**The leader was last in all six runs.** It owns no range, and fetches about 30 MB/s from its peers for its own readers, where a follower fetches 5. What it waits for in a stall was not traced.
+
+**Without pickups the limit would still be missed twofold.** A follower's serving thread runs or waits for a core 86% of the time, and its request is only 4% cheaper.
+
+**Far writes did not gain.** They [wait for the store](far-writes.md#the-trace), and their p99 was worse in each pair, by 10 to 55 ms. A follower's creates took 52 to 54 ms on average, against 31, which was not traced.
+
+**Near, the misses are spread over the whole run.** Of 300 seconds, 222 were over 5 ms and 45 over 10. Only 74 of the 222 had or followed a pickup, and the host withheld 0.15 of a core or more in 23.
+The worst, second 208, had neither. One follower had a p99 of 26 in it, and the median node 4.5. Seconds 196 and 211 were much the same, on other followers, and none was traced.
+Followers hardly wait for a core, and reads of the past miss the limit too, so the wait is probably in the serving threads' own long turns. The leader's protocol thread is nearly full, with 777 creates of the log a second.
+
+**What to do next,** in order:
+
+1. Trace the long turns of single followers near, in a run of full length, since near is the closest to being held.
+2. Trace the leader's stall after a far pickup, and run the far job with `--avoid-leader`, which is how Varve's own clients behave.
+3. Cut the serving thread's work, by routing conditional writes for a start. Find what fills the leader's protocol thread near.
+4. Repeat the near run twice, and time `durability deputies` at this size.
