@@ -229,3 +229,6 @@ Two tests of TLS goodbyes still try again. The node judges the quiet before a cl
 | The lint | One comment was too long. |
 
 No test was changed for any of them. The first two would have shown in a minute, had the tests of the old feature been run beside those of the new.
+
+At 61c955f8 everything passed but one test, in two of its three runs, and the whole took 1,545 s. The fake disk made its folders anew at a power cut, so they kept their inodes only if no other test took those first.
+A real disk keeps them, and nodes [now compare that of the store's folder](bugs/copy-with-the-same-inode-forks.md). The fake disk keeps them too now, and the test is unchanged.
