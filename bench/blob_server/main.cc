@@ -1,6 +1,6 @@
 // An S3 server for benchmarks, which keeps its objects in memory and leaves out their runs of
 // zeros. So it holds 3 TB of `varve bench harrowgate --sparse-documents` in a few GB. Anyone who
-// can reach it may do anything, and all is lost when it ends. docs/sizing.md shows its use.
+// can reach it may do anything, and all is lost when it ends.
 #include <sys/resource.h>
 
 #include <thread>

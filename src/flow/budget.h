@@ -55,7 +55,7 @@ struct Demand {
 struct Allowance {
   // Infinite before any writer would have to wait for it.
   double bytes_per_second = 0;
-  // What set that rate, in a word of docs/compaction.md.
+  // What set that rate, in a word of docs/operations.md.
   std::string_view reason = "none";
   Backlog backlog;
 };

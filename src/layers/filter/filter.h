@@ -1,4 +1,4 @@
-// RANGE's WHERE and FIELDS. docs/filters.md gives their meaning.
+// RANGE's WHERE and FIELDS. docs/commands.md gives their meaning.
 #pragma once
 
 #include <optional>
