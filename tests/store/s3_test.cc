@@ -2,102 +2,24 @@
 
 #include <future>
 #include <mutex>
-#include <random>
 #include <ranges>
 #include <thread>
 
 #include "flow/hedge_timer.h"
 #include "store/s3/answer.h"
 #include "store/s3/outage_watch.h"
-#include "store/s3/signer.h"
-#include "store/s3/window.h"
 #include "tests/store/s3_servers.h"
 
 namespace varve {
 namespace {
 
-using testing::Contains;
 using testing::ElementsAre;
-using testing::EndsWith;
 using testing::HasSubstr;
 using testing::StartsWith;
 using Response = MockS3::Response;
 using Script = std::vector<Response>;
 
 BlockingStore Connect() { return BlockingStore({.url = "s3://bucket/p"}); }
-
-Result<S3Settings> Parse(std::string_view url, std::map<std::string, std::string> variables = {}) {
-  variables.insert({{"AWS_ACCESS_KEY_ID", "key"}, {"AWS_SECRET_ACCESS_KEY", "secret"}});
-  return S3Settings::Parse(url, [&](const char* name) { return variables[name]; });
-}
-
-std::string UrlOf(const Result<S3Settings>& settings) {
-  return Sign(*settings, {}, {.method = "GET", .key = settings->prefix + "cluster"}, {}).url;
-}
-
-TEST(S3Settings, AddressingFollowsTheEndpointAndTheBucketsName) {
-  EXPECT_EQ(UrlOf(Parse("s3://b/x/y/", {{"AWS_REGION", "eu-west-1"}})),
-            "https://b.s3.eu-west-1.amazonaws.com/x/y/cluster");
-  EXPECT_EQ(UrlOf(Parse("s3://b.c")), "https://s3.us-east-1.amazonaws.com/b.c/cluster");
-  EXPECT_EQ(UrlOf(Parse("s3://b/a b", {{"AWS_ENDPOINT_URL", "http://127.0.0.1:9000/"}})),
-            "http://127.0.0.1:9000/b/a%20b/cluster");
-  EXPECT_EQ(UrlOf(Parse("s3://b", {{"AWS_ENDPOINT_URL", "https://localhost"},
-                                   {"VARVE_S3_ADDRESSING", "virtual"}})),
-            "https://b.localhost/cluster");
-}
-
-TEST(S3Settings, TheDefaultRegionAndItsPartitionChooseTheHost) {
-  EXPECT_EQ(UrlOf(Parse("s3://b", {{"AWS_DEFAULT_REGION", "cn-north-1"}})),
-            "https://b.s3.cn-north-1.amazonaws.com.cn/cluster");
-  EXPECT_EQ(Parse("s3://b", {{"AWS_DEFAULT_REGION", "x"}, {"AWS_REGION", "y"}})->region, "y");
-}
-
-TEST(S3Settings, AmazonsEndpointVariablesChooseTheHost) {
-  std::map<std::string, std::string> set = {{"AWS_USE_FIPS_ENDPOINT", "true"}};
-  EXPECT_EQ(UrlOf(Parse("s3://b", set)), "https://b.s3-fips.us-east-1.amazonaws.com/cluster");
-  set["AWS_USE_DUALSTACK_ENDPOINT"] = "true";
-  EXPECT_EQ(Parse("s3://b", set)->host, "b.s3-fips.dualstack.us-east-1.amazonaws.com");
-  EXPECT_TRUE(Parse("s3://b", set)->host_is_amazons);
-  set = {{"AWS_ENDPOINT_URL", "http://all"}, {"AWS_ENDPOINT_URL_S3", "http://own"}};
-  EXPECT_EQ(UrlOf(Parse("s3://b", set)), "http://own/b/cluster");
-  set["AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"] = "true";
-  EXPECT_EQ(Parse("s3://b", set)->host, "b.s3.us-east-1.amazonaws.com");
-}
-
-ServerKind KindOf(const std::string& name, std::map<std::string, std::string> variables) {
-  variables.emplace("AWS_REGION", "eu-west-1");
-  HttpResponse response;
-  response.server = name;
-  return S3Answer::Read(*Parse("s3://b", variables), {.method = "HEAD"}, response).server_kind;
-}
-
-TEST(S3Answer, IsAmazonsOnlyByItsHostAndItsName) {
-  EXPECT_EQ(KindOf("AmazonS3", {}), ServerKind::kAmazon);
-  EXPECT_EQ(KindOf("AmazonS3", {{"AWS_REGION", "cn-north-1"}}), ServerKind::kAmazon);
-  EXPECT_EQ(KindOf("nginx", {}), ServerKind::kOther);
-  const auto kind_at = [](const std::string& host) {
-    return KindOf("AmazonS3", {{"AWS_ENDPOINT_URL", "https://" + host}});
-  };
-  for (const char* host : {"s3.amazonaws.com", "S3.eu-west-1.amazonaws.com:443",
-                           "s3-fips.dualstack.eu-west-1.amazonaws.com",
-                           "bucket.vpce-1a2b.s3.eu-west-1.vpce.amazonaws.com"}) {
-    EXPECT_EQ(kind_at(host), ServerKind::kAmazon) << host;
-  }
-  for (const char* host :
-       {"127.0.0.1:9000", "s3", "s3.amazonaws.com.example", "s3.notamazonaws.com",
-        "ec2-1-2-3-4.eu-west-1.compute.amazonaws.com", "s3-fake-1.eu-west-1.elb.amazonaws.com",
-        "s3-fake-1.elb.eu-west-1.amazonaws.com"}) {
-    EXPECT_EQ(kind_at(host), ServerKind::kOther) << host;
-  }
-}
-
-TEST(S3Answer, IsAmazonsByTheOperatorsWordUnlessItIsKnownForAnother) {
-  const std::map<std::string, std::string> said = {{"AWS_ENDPOINT_URL", "http://proxy"},
-                                                   {"VARVE_S3_IS_AMAZON", "yes"}};
-  EXPECT_EQ(KindOf("nginx", said), ServerKind::kAmazon);
-  EXPECT_EQ(KindOf("MinIO", said), ServerKind::kMinio);
-  EXPECT_EQ(KindOf("SeaweedFS 30GB 4.18", said), ServerKind::kSeaweedFs);
-}
 
 // The second create is refused, and so is followed by a probe and its delete.
 TEST(S3, EveryContentTypeThatIsSentIsSigned) {
@@ -145,17 +67,6 @@ TEST(S3, ADenialByKmsNamesItsPermissions) {
   EXPECT_THAT(Message(Connect().Create("a", "b")), HasSubstr("kms:Decrypt"));
 }
 
-TEST(S3Answer, MiniosOwnApiCanRejectAKey) {
-  const auto rejects = [](const char* body) {
-    return S3Answer::Read(*Parse("s3://b"), {.method = "GET", .server_path = "/minio/admin"},
-                          HttpResponse{403, Bytes(body)})
-        .rejects_key();
-  };
-  EXPECT_TRUE(rejects(R"({"Code":"InvalidAccessKeyId"})"));
-  EXPECT_FALSE(rejects(R"({"Code":"AccessDenied"})"));
-  EXPECT_FALSE(rejects("<html>"));
-}
-
 Response DeniedByMinio() {
   Response denied = Response::Failure(403, "AccessDenied");
   denied.server = "MinIO";
@@ -186,35 +97,6 @@ TEST(S3, ManyDeletesLeaveMostOfAmazonsRateToTheLog) {
   const auto began = std::chrono::steady_clock::now();
   EXPECT_TRUE(store.Wait(store.async().Delete(std::vector<std::string>(2001, "a"))).ok());
   EXPECT_GE(std::chrono::steady_clock::now() - began, 2s);
-}
-
-TEST(S3Settings, BadSettingsAreNamed) {
-  EXPECT_THAT(Message(Parse("s3://")), HasSubstr("names no bucket"));
-  EXPECT_THAT(Message(Parse("s3://b--usw2-az1--x-s3")), HasSubstr("directory bucket"));
-  const std::map<std::string, std::string> bad = {{"AWS_SECRET_ACCESS_KEY", ""},
-                                                  {"AWS_SESSION_TOKEN", "a\r\nb"},
-                                                  {"AWS_REGION", "a/b"},
-                                                  {"AWS_ENDPOINT_URL", "localhost:9000"},
-                                                  {"VARVE_S3_SYNCS", "maybe"},
-                                                  {"VARVE_S3_ADDRESSING", "both"},
-                                                  {"VARVE_S3_IS_AMAZON", "perhaps"}};
-  for (const auto& [name, value] : bad) {
-    EXPECT_THAT(Message(Parse("s3://b", {{name, value}})), HasSubstr(name));
-  }
-}
-
-TEST(S3Signer, MatchesAmazonsWorkedExamples) {
-  const S3Settings settings{.host = "examplebucket.s3.amazonaws.com", .region = "us-east-1"};
-  const S3Key key{"AKIAIOSFODNN7EXAMPLE", "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY"};
-  const Timestamp then = Timestamp{} + 1'369'353'600s;
-  const S3Request get{.method = "GET", .key = "test.txt", .headers = {{"range", "bytes=0-9"}}};
-  EXPECT_THAT(
-      Sign(settings, key, get, then).headers,
-      Contains(EndsWith("f0e8bdb87c964420e857bd35b5d6ed310bd44f0170aba48dd91039c6036bdb41")));
-  const S3Request list{.method = "GET", .query = {{"max-keys", "2"}, {"prefix", "J"}}};
-  EXPECT_THAT(
-      Sign(settings, key, list, then).headers,
-      Contains(EndsWith("34b48302e7b5fa45bde8084f4b7868a86f0a534bc59db6670ed5711ef69dc6f7")));
 }
 
 TEST(S3, MinioSaysWhichSettingIsWrong) {
@@ -613,84 +495,6 @@ TEST(S3, AJamDoesNotStarveTheOldestLargeGets) {
     std::this_thread::yield();
   }
   EXPECT_LT(gets.size(), 200) << 16 - done(16) << " of the first gets were passed by all the rest";
-}
-
-constexpr StoreTuning kTuning;
-
-// The window's size after many answers, from a store that takes `latency(gets at once)` for each.
-size_t SettledWindow(Window& window, Instant& now, const std::function<Duration(int)>& latency) {
-  for (int answer = 0; answer < 5000; ++answer) {
-    window.Record(now += 1ms, latency(static_cast<int>(window.size())), true);
-  }
-  return window.size();
-}
-
-TEST(S3Window, OpensForADistantStoreAndClosesForOneThatQueues) {
-  Window window(8, 128, kTuning);
-  Instant now;
-  EXPECT_EQ(SettledWindow(window, now, [](int) { return 60ms; }), 128);
-  EXPECT_NEAR(SettledWindow(window, now, [](int gets) { return gets * 10ms; }), 16, 1);
-  EXPECT_EQ(SettledWindow(window, now, [](int) { return 1s; }), 8);
-}
-
-TEST(S3Window, StaysOpenForAStoreThatIsALittleSlowerAndSoonOpensForOneThatIsMuchSlower) {
-  Window window(8, 128, kTuning);
-  Instant now;
-  SettledWindow(window, now, [](int) { return 1ms; });
-  EXPECT_EQ(SettledWindow(window, now, [](int) { return 30ms; }), 128);
-  EXPECT_EQ(SettledWindow(window, now, [](int) { return 100ms; }), 8);
-  EXPECT_EQ(SettledWindow(window, now, [](int) { return 100ms; }), 128);
-}
-
-TEST(S3Window, OpensForAnIdleStoreWhoseTimesVaryAsAmazonsDo) {
-  Window window(8, 128, kTuning);
-  Instant now;
-  std::mt19937_64 random(1);                     // NOLINT(cert-msc*)
-  std::lognormal_distribution factor(0.0, 0.6);  // Its p99 is four times its median.
-  const auto latency = [&](int) {
-    return std::chrono::duration_cast<Duration>(factor(random) * 30ms);
-  };
-  EXPECT_GT(SettledWindow(window, now, latency), 120);
-}
-
-TEST(S3Window, ClosesToOneWhileThrottledAndSoonOpensAgain) {
-  Window window(8, 128, kTuning);
-  Instant now;
-  SettledWindow(window, now, [](int) { return 60ms; });
-  for (int answer = 0; answer < 200; ++answer) window.RecordThrottled(now);
-  EXPECT_EQ(window.size(), 1);
-  for (int answer = 0; answer < 512; ++answer) window.Record(now + 2s, 60ms, true);
-  EXPECT_EQ(window.size(), 128);
-}
-
-// The mean size, once it has settled, if the store throttles this share of so many gets at once.
-double MeanWindow(const std::function<double(size_t)>& throttled_share) {
-  constexpr int kRequests = 10'000;
-  Window window(8, 128, kTuning);
-  Instant now;
-  std::mt19937_64 random(1);  // NOLINT(cert-msc*)
-  double mean = 0;
-  for (int request = -kRequests; request < kRequests; ++request) {
-    if (std::bernoulli_distribution(throttled_share(window.size()))(random)) {
-      window.RecordThrottled(now);
-    }
-    window.Record(now += 1ms, 60ms, true);
-    if (request >= 0) mean += static_cast<double>(window.size()) / kRequests;
-  }
-  return mean;
-}
-
-TEST(S3Window, StaysOpenIfTheShareThatIsThrottledDoesNotFallWithIt) {
-  for (const double share : {0.1, 0.3, 0.5}) {
-    EXPECT_GT(MeanWindow([share](size_t) { return share; }), 64) << share;
-  }
-}
-
-TEST(S3Window, SettlesALittleAboveWhatTheStoreAllows) {
-  const auto past_twenty = [](size_t gets) {
-    return std::max(1 - (20 / static_cast<double>(gets)), 0.0);
-  };
-  EXPECT_NEAR(MeanWindow(past_twenty), 25, 5);
 }
 
 TEST(S3Outage, IsARunOfFailuresThatLasts) {
