@@ -171,6 +171,32 @@ TEST_F(SharedCacheTest, AnOwnerWhoseRangesDoNotFitDoesNotFetchAUnitForEachMiss) 
   EXPECT_LT(fetched.total() - before, 4 * kUnit);
 }
 
+TEST_F(SharedCacheTest, RangesThatBeginWhileNodesStockComeBeforeWhatTheyHadQueued) {
+  std::vector<Piece> tables;
+  std::vector<OwnedRange> ranges;
+  std::vector<TableKeys> spans;
+  for (char key = 'a'; key <= 'f'; ++key) {
+    const Piece& table = tables.emplace_back(WholeObject(key, kUnits * kUnit));
+    box_.objects().Write(NameOf(table), ContentOf(table));
+    ranges.push_back({key == 'a' ? "" : std::string{key}, 1});
+    spans.push_back({table.object, {key}, {key, key}});
+  }
+  tuning_.cold_home_bytes = 4 * kUnit;
+  auto& store = box_.objects().conditions();
+  store.least_latency = store.most_latency = 500ms;
+  AddHosts(3, 4 * kUnits * kUnit, tables);
+  store.least_latency = store.most_latency = 20ms;
+  for (const Host& host : hosts_) host.cache->SetRanges(ranges, spans);
+  box_.RunFor(6s);
+
+  const OwnerList owners = hosts_[0].cache->ListOwners();
+  for (size_t range = 0; range < tables.size(); ++range) {
+    const auto host = std::ranges::find(names_, owners.ranges.at(range).owner) - names_.begin();
+    EXPECT_EQ(std::ranges::count(hosts_[host].disk->List(), tables[range].object, &Piece::object),
+              kUnits);
+  }
+}
+
 // The last of two homes is still cold, since its store hangs.
 class StragglerTest : public SharedCacheTest {
  protected:

@@ -22,11 +22,17 @@ void Copier::Add(const std::vector<Piece>& units, Need need) {
     const std::lock_guard held(mutex_);
     const auto [found, added] = jobs_.try_emplace(PieceKey(unit));
     Job& job = found->second;
-    if (!added && (!job.queued || (*job.queued)->first.need <= need)) continue;
+    if (!added && !job.queued) continue;
+    const Need most = added ? need : std::min(need, (*job.queued)->first.need);
+    // A unit keeps its place, unless it is more urgent or its home has come or gone.
+    if (!added && (*job.queued)->first.need == most &&
+        (*job.queued)->first.elsewhere != placement.home) {
+      continue;
+    }
     Dequeue(job);
     const bool only_data = unit.offset + unit.size + unit.size / 2 < unit.object_size;
     job.queued =
-        queue_.emplace(Rank{!placement.home, need, batch, only_data, placement.affinity}, unit);
+        queue_.emplace(Rank{!placement.home, most, batch, only_data, placement.affinity}, unit);
     queued_bytes_ += unit.size;
     queued_home_bytes_ += placement.home ? unit.size : 0;
   }

@@ -293,10 +293,11 @@ Task<> UnitTier::FollowRanges() {
   CountOwnBytes(live_tables_.List());
   std::vector<Piece> lost;
   for (const Piece& table : live_tables_.List()) {
-    copier_.Add(UnitsToKeep({table}), Copier::Need::kStock);
     for (const auto& [unit, whole] : PartsOf(table, table_unit_bytes_)) {
       if (units_->Contains(unit) && !HasPlace(unit)) lost.push_back(unit);
+      if (!share_.Stocks(peers_.Place(unit))) copier_.Forget(unit);
     }
+    copier_.Add(UnitsToKeep({table}), Copier::Need::kStock);
     co_await Yield();
   }
   if (lost.empty()) co_return;
