@@ -65,3 +65,90 @@ Each was read by someone who had not written it.
   a read within the lease. The check now excuses only that case.
 - **One is looser than the docs.** It accepts `UNAVAILABLE` for any write that looks a key up while the store is
   down, because it cannot tell from outside whether the key was cached.
+
+## In detail, at commit dd5d5e05
+
+### The recording
+
+About 70 clients that move between nodes, and five that stay at each node, record every request and reply
+with its times. A string over 48 bytes is kept as its start, length and hash. Nothing is resent unseen: a
+second copy is a request of its own. The retention is 3 s, checkpoints come every 0.5 s, and each node has
+1 MiB of memory cache and 48 MiB of disk cache.
+
+More clients aim at what a node overlaps, skips or reads ahead. They rest during a flood.
+
+| Client | What it does |
+| --- | --- |
+| Pipelines | Mix reads of every kind and timestamp with writes of the same keys. One client leaves its replies unread, at times past the retention. |
+| A queue | Gets 5,000 keys at a time, is consumed from its head under a pin, and has keys inserted into the gap |
+| A ticker | Gives one key 1,500 versions at a time, under a pin |
+| One at each node | Reads the queue and the ticker, forwards and in reverse, at the present and on each side of their commits |
+| Three lessees | Write keys that expire, renew them or write them again, and read them at any node on each side of their end |
+| Two consumers | Follow the change feed from node to node, from the horizon or from a cursor that they leave for longer than the retention |
+| A fast scan | Has other scans go on from its cursor, at other timestamps and in either direction |
+
+| Target | Faults |
+| --- | --- |
+| Any node | Killed, paused, or restarted with an old, damaged or empty cache. Its cache damaged or deleted while it runs. Its wall clock hours out. Frozen with its clocks. |
+| Its links to some or all peers | Packets lost one way or both, or answered with resets |
+| Its link to the store | The same, on MinIO. In a directory, its mount turns read-only. |
+| The cluster | `STEPDOWN`, a rolling restart, every node killed at once, and then one started first with a wrong clock |
+| The leader's link to its peers | Narrowed to 12 Mbit/s inward or 24 Mbit/s each way, under a flood. A new leader has the second for 8 s. |
+| The store | MinIO killed or paused. A directory that refuses all access. A further node starts meanwhile. |
+
+The flood comes from 18 more clients at three nodes: writers and readers that do not wait for their answers,
+pipelines 300 deep, and renewals of a 5 s pin. They offer up to 5 MB/s of writes. It lasts until writes have been
+shed and for at least 6 s, then through a `STEPDOWN` and a killed leader, and for 2 s on wide links.
+
+Two followers are paused for 6.5 s with writes waiting. One wakes with live links. The other has reads waiting
+too, and wakes with no cache and no peers. It then needs tables that the cluster has replaced, and may have collected.
+
+When a milestone is near, the leader and a follower are paused, and another node is killed and
+loses its cache or gets an old one. `CHECKPOINT`s then add roots until those that they knew are deleted. All come back,
+and one is made leader.
+
+Faults come singly, where the docs promise an effect, and in overlapping storms. At the end, every node is
+killed and loses its cache, and all the data is read back. Last, the store is damaged and read again.
+
+### The verdict
+
+The checker rebuilds the state at every timestamp from the writes that clients sent, and judges each reply
+against it. No two writes put the same value, so `HISTORY` and the last scan show whether a write with no
+verdict committed, and when.
+
+For each promise it prints how many observations it judged, and how many had a real chance to break it.
+It exits with 1 if a promise was broken, if the run could have tested one and did not, or if the machine
+was too busy to judge one.
+
+Every `LAGGING`, `NOLEADER`, `OVERLOADED`, `UNKNOWN` and `UNAVAILABLE` needs a fault that
+[could have caused it](../tests/audit/promises.md#causes) on that node, at that time.
+
+`test_checker.py` forges a fault into a real record for each check, such as a lost write, a stale read, a
+skipped key or a late refusal, and expects that check to catch it. To try the whole audit on a
+[planted bug](simulation.md#planted-bugs), give it the build for tests:
+
+```sh
+VARVE_PLANTED_BUG=read_trips_over_collection tests/audit/run --binary build/check/varve
+```
+
+### On a busy machine
+
+Staleness and expiry compare when one request had not yet left with when another's reply was already in, so
+delay can only hide a fault. Expiry allows the 5% by which clocks may differ.
+
+A deadline is extended by 0.1 s. A reply that is later than that is compared with the stalls that the recorder
+measured while it was awaited: a thread waiting for a core, a client waking late, or a slow sync of the disk.
+
+| The reply is late by | The report says | The run |
+| --- | --- | --- |
+| At most 0.25 s, and no more than the stall | *Excused* | Passes |
+| Over 0.25 s, and no more than the stall | `MACHINE TOO BUSY` | Fails. Run it again on a quiet machine. |
+| More than the stall | `BROKEN` | Fails |
+
+The stall is the time that the worst single thread lost, since threads wait at the same time. Only the client
+and its node's serving, protocol and sharing threads count. For a deadline that depends on the log, such as a
+failover's, so do the leader's and the store. Niced and background threads, and other nodes, never do.
+Of a client's late wakings and the disk's slow syncs, only the longest counts.
+
+The report ends with the longest stall of the run, and warns if it is over 0.25 s. A MinIO that is short of cores
+loses more time than any one of its threads does, so a deadline can then show as `BROKEN`.

@@ -50,3 +50,19 @@ Before, with ranges, the first merge was still under way after 36 s in every run
 Rule C4 states the hand-off. The fuzzers `part_order` and `written_part` each ran 630,000 inputs under ASan, with no fault. Five nodes ran the benchmark under TSan for 40 s, on four crowded cores. Each owner wrote parts, and the leader took four back. There was no report and no wrong answer, but 7,000 requests failed.
 
 The random simulator has dead, frozen and slow owners, but only a scenario has one with another store.
+
+## In detail, at commit dd5d5e05
+
+### Parts
+
+While the store has room, a step is written in parts, each for some keys of its own.
+
+| When | Who writes them |
+| --- | --- |
+| [The budget](one-budget.md#the-budget) allows over 40 MiB a second, and the step reads four tables or more | Up to four threads of the leader |
+| Nodes own ranges | The owner of each range in the leader's zone, up to four parts at once. It reads its own disk, and keeps what it writes. |
+| A part points to large values while some are being moved | The leader |
+
+The leader commits an owner's tables only once it has seen them in its own store. It writes the part itself if the owner fails, is silent for 2 s, or after
+3 s has not kept to half of its share of the budget (or 16 MiB a second, if that is less). It then passes that owner over for 30 s, and says so in its log.
+`varve_compaction_part_bytes` counts what a node wrote as parts, and `varve_compaction_parts_taken_back` the parts that the leader wrote in an owner's place.

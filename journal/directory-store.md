@@ -56,3 +56,53 @@ was ever finished. Reading the file system's own clock from a new file would sti
 Locks end with their process, but on NFS they depend on the mount's options. So a node now compares a file's
 time only with what it saw before, and counts the minute on its monotonic clock. The price is that a node
 must run for a minute before it frees anything.
+
+## In detail, at commit dd5d5e05
+
+### A directory
+
+Give a path or `file:///path`. `varve init` makes the directory if it is missing. A path that starts with `~`, `s3:` or
+`file:` is taken for a slip, unless `./` comes first.
+
+No command makes a store under a mount point that has nothing mounted on it. Varve knows a mount point from
+`/etc/fstab`, from systemd's mount units (a distribution's only once it is enabled), from the maps of autofs, and from a note that `init`, `up`, `backup` and `restore` keep for each store on a volume, in
+`$XDG_STATE_HOME/varve/mounts` or else `~/.local/state/varve/mounts`. A note covers the other paths on its volume while the mount point is empty. `up`
+also makes no cluster if a node has already used the cache directory, and `init --if-needed` never makes one in a directory. Where none of these signs exists, as on a new machine,
+run the commands that make a store only once the volume is there, as with systemd's `RequiresMountsFor=`.
+
+- Files and directories give no access to other users. To run nodes as different users, give them
+  one group, set the directory's setgid bit and use `umask 007`. What root writes is given to the user who made the store.
+- An object is written in a folder under `.tmp/`, synced and renamed into place, and then its directory
+  is synced. A node or tool removes temporary files that it has watched stay unchanged for a minute, whatever their dates,
+  and, when the store is full, those that the file system dates a minute back. A writer that was paused for that long writes its file again.
+- If the sync of a directory fails, the new object's file gets the sticky bit. Whoever next relies on it first
+  replaces it with a copy, since Linux would not write the name again.
+- Stop the nodes before you move the directory. One that finds another directory at the path, or none, acknowledges
+  nothing more and exits.
+- A folder such as `blobs/` may be removed while it is empty.
+- Tables and blobs reach the disk 1 MiB at a time, so that the log's syncs do not queue behind them.
+- A blob of 4 MiB or more that a client wrote is not left in the page cache, so its first read is from
+  the disk.
+- A node keeps tables and blobs open, using at most an eighth of its descriptor limit. It closes a
+  deleted one within about a second.
+- When the disk or its quota is full, the cluster [goes on serving](full-store.md#a-full-store), and writes get `FULL`.
+
+Nodes that share a machine with the directory should use `--cache-disk 0`: the page cache does that
+job. Still give each a `--cache-dir`, so that it can tell if the store is replaced or rolled back.
+
+### Measuring a store
+
+```
+cmake --preset check && cmake --build --preset check --target store_bench
+build/check/tests/store_bench STORE_URL CACHE_DIRECTORY 0s log memory units
+```
+
+The store must be empty. The third argument is a delay to add to every request. These figures are
+from a directory on ext4, on a 32-core virtual machine that was busy with other work, at commit
+f66a3ca:
+
+| | p50 | p99 |
+| --- | --- | --- |
+| Create a 32 KiB record | 2.2 ms | 3.9 ms |
+| The same, while tables are written at 870 MiB/s | 4.1 ms | 18 ms |
+| Load a 4 KiB block from the page cache into the memory cache, without decoding | 6 µs | 11 µs |

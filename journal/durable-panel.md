@@ -90,3 +90,36 @@ The audit first failed in this mode, on MinIO. It never found a lost write or a 
 
 Of six runs after the backups were mended, four passed. The other two showed the last of the stopped store's dates, the locked records and the recovered dates.
 `make audit-durable` runs it. It is not in CI, since it has not yet passed three times running. It would fit there if the two fault stages followed each other and left it five cores.
+
+## In detail, at commit dd5d5e05
+
+### When writes wait for the store
+
+`varve_commit_proof` in `INFO` says what writes wait for now, and `varve status` has a note while that is the store. The leader counts `varve_held_batches`, which are those that its panel confirmed.
+
+| When | Then |
+| --- | --- |
+| A disk or a deputy is 20 ms late | The record goes to the store at once, and the write is acknowledged by whichever is first. |
+| A deputy is lost, or its disk fails or takes over 1 s | The store confirms writes until a record has named another. If the store has stalled too, writes fail. |
+| Too few nodes have a sound `--log-dir`, or the leader has none | The store confirms writes. Deputies still vouch for fresh reads. |
+| The store is full | The store confirms writes. |
+| The cluster's clock leaps by 30 s or more | The store confirms the next write. |
+| A value is 4 KiB or more | It is uploaded first, so it fails in a stall. So does a condition on a key that is in no cache. |
+| A write has `NOTAFTER` | It first waits for one request to the store, and so do the later writes of its connection. `MAXTS` waits for none. |
+
+A copy of the bucket lacks the writes that only the panel has. `varve backup` reads through the nodes, and has them.
+Dates and ages rest on the store's clock, so in a stall they wait as they do with `durability store`.
+Nothing dates writes that came back from the seats' disks, so dates and ages that fall among them, or in that outage, can get `ERR`.
+
+### How it works
+
+```
+leader    batch 7: all sync, OK    batch 8: all sync, OK    batch 9: a deputy is silent ──────────────────────── OK
+store                                                       record with 7, 8 and 9, naming a new panel ── look
+```
+
+The leader sends each batch to every seat, and confirms it once all have synced it and all before it. It then applies the batch and pushes it to the followers.
+The same batches go to the store later, several in a record, which is confirmed as [any other](sealed-epochs.md#the-gate). Seats then drop them, and followers are pushed the record without them.
+
+A checkpoint takes effect, and anything is deleted, only once its record is in the store. A new panel gets batches only once a record that names it is confirmed,
+and that record holds all that the old panel was given. So the last record in the store always names the panel that has whatever follows it.

@@ -144,3 +144,53 @@ stream may hold up to 8 MiB that the memory budget does not see.
   more context switches, and its total was the same.
 - The first runs of the main job changed the generator's loop along with the nodes', since they are one
   program. The runs with the pacer use the epoll generator for both.
+
+## In detail, at commit dd5d5e05
+
+### Threads
+
+| Thread | Work |
+| --- | --- |
+| Main | Signals, and the HTTP port |
+| Serving, `--threads` of them | Client connections and reads. Never blocks. |
+| Scans, one for each of those | The later pages of long scans, so that point reads do not wait for them |
+| Protocol | The log, links to the leader and relays, elections, judging, and applying records to ingest. On a follower it mostly sleeps: see below. |
+| Proofs | On the leader, answers all nodes' requests for proof that their reads are fresh |
+| Sharing | The links of the shared cache, and serving peers from the disk |
+| Background | Packing blobs, and sealing large records |
+| Flush, compaction, four compressors | Pickups, freeing what they prune, looking for gaps, indexing ingest, the leader's bulk work, and an owner's parts of compactions. They [give way](#priorities) to all other threads. |
+| Spare time | Gives those threads their usual priority back when they starve |
+| Pages | Touches fresh memory before the allocator hands it out, and returns unused memory to the system |
+| Output | Writes the lines that the other threads log |
+| Store and disk cache | File I/O and S3 requests, with a separate lane for the log |
+
+All but the last four run coroutines on an `Executor`, which is their only source of time and chance. With
+the `Store` and `Transport` interfaces, that lets the simulator run the same code in one thread.
+
+While a follower only applies the records that are pushed to it, its protocol executor *rides* on the first serving
+thread, so that a record, a proof or a forwarded write wakes no second thread. It goes back to its own thread before
+it reads the log in the store or stands for election. It also goes back, for 1 s, when it takes over a quarter of
+the serving thread's time, or when that thread has kept it waiting for 20 ms.
+
+### Priorities
+
+Flushes, compaction and pickups run under `SCHED_IDLE`, and so take only the time that clients leave. One that gets
+under a quarter of a core for 10 ms returns to its usual priority for 1 s, and `varve_bulk_work_starved` counts that.
+Linux allows the return only with `CAP_SYS_NICE` or `ulimit -e 20`. The package's service has the limit, and
+`docker run --ulimit nice=20` sets it. Without either, that work never uses `SCHED_IDLE`, and on a nearly full machine
+it delays reads by milliseconds.
+
+The threads for the protocol, for proofs and vouches, and for the log's requests to S3 ask Linux for short time slices.
+From 6.12 on, they then need not wait for a busy thread's turn to end. That takes no privilege, and gives them no larger share.
+
+#### Slow turns
+
+A serving or protocol thread works in turns, which usually take well under 1 ms. All of its clients wait for a slow one. `varve_slow_turns` counts those
+over 2 ms, and `--log-level debug` logs each. Their time goes to the counter of the largest cause.
+
+| `varve_slow_turn_..._microseconds` | The thread | What helps |
+| --- | --- | --- |
+| `work` | Ran, perhaps in page faults or interrupts | Smaller requests, or more `--threads` |
+| `no_core` | Was ready, while others had the cores | More cores, or fewer neighbours |
+| `blocked` | Waited for a lock or a disk | No swap, and enough memory to keep the program's pages |
+| `host` | Did none of those, so its virtual machine was not running | Dedicated cores |

@@ -162,3 +162,20 @@ S3's refusals and its outages are both `UNAVAILABLE`, and the log's retries rely
 says separately whether its last failure may pass, and a starting node waits only then. That made the time
 that a write can sit unread at the client port unbounded, and so longer than its token (W6). A node that is
 not serving after 3.5 s therefore closes such connections.
+
+## In detail, at commit dd5d5e05
+
+### A leader that serves too few
+
+A follower that sees the log grow, but has had no reply for 1 s (a step in opening its first link counts as one), dials the nodes that were members in the last
+10 minutes. It leaves a complaint in the store that says which of them answered (F5). When half of the nodes complain, the
+leader hands over to the first of these that exists:
+
+1. Of the nodes that most are found to reach, the one whose turn was longest ago, unless that was in the last 5 s.
+2. One that most may yet reach, and that has had no turn in the last minute.
+3. One that most are found to reach, however recent its turn.
+
+If there is none, it stays and logs that. Nodes that are served are presumed to reach those who reach them, and dial
+each other only when the leader finds no node of the first kind. A leader whose records are confirmed too late for a lease answers nobody, and is replaced in the same
+way. A node whose own complaint took too long for a lease is no candidate. A complaint says how long its writer's requests to the store
+take, and all other nodes leave a successor nine times that, so a distant one is not outrun.

@@ -149,3 +149,72 @@ Two full soaks passed: one with 538 faults, and one at 1c76d0f, after the last f
   leads after `STEPDOWN`, a token on a different write, and conditional plain writes such as `SET NX`.
 - The short run does not check space, and seldom writes a value of the full 64 MiB.
 - MinIO is paused, filled and cut off, but its power is not cut: by default it does not sync.
+
+## In detail, at commit dd5d5e05
+
+### What checks each promise
+
+Guarantees states the promises, and the audit has [its own list](../tests/audit/promises.md).
+Tests cite the rules by labels such as L5.
+
+| Promise | Scenarios | Simulation | Fault run | Model |
+| --- | --- | --- | --- | --- |
+| Durability | `PowerCut`, `DeposedLeader`, `SlowCandidate`, `LateRecord`, `RivalClaims`, `UnsyncedObject`, `DeathInACheckpoint`, `HiddenObjects` | `check_writes` | `durability` | `log.pml`, `latches.pml`, `roots.pml`, `migration.pml` |
+| Exact reads | `StalledReader`, `NewGeneration`, `Pruning`, `Transfers` | `check_reads` | `exact-reads`, `history`, `plain-reads` | |
+| Scans skip and repeat nothing | `Scan` | `check_reads` | `scans` | |
+| `TOOOLD` when due, and pins hold | `Horizon`, `Pins`, `WrongClock` | `check_horizon` | `too-old`, `horizon`, `trailing`, `pins` | |
+| Conditions, and refusals | `StaleEvidence`, `Promotion`, `Writes`, `Failover` | `check_writes` | `conditions`, `refusals`, `transactions` | |
+| `LATEST` is linearizable | `Lease`, `UntrustedClocks`, `Handover`, `DeposedLeader` | `check_reads` | `latest`, `timestamps` | `reads.pml`, `lease.pml` |
+| Both hold with deputies | `Vouching`, `Dismissing` | The same, and `check_takeover` | The same, with `--deputies 2`. The audit takes it too. | `deputies.pml` |
+| No write is lost with `durability deputies` | `Holding`, `Recovering`, `Seat` | The same, with `--durable`, where seats' disks tear, fail and roll back | With `--durability deputies`. `test_seats.py` cuts the power of real file systems. | `seats.pml` |
+| `RECENT`, and refusal after 5 s | `StalledRecentRead`, `DelayedReply`, `LeftBehind` | `check_reads` | `recent`, `cut-off` | |
+| Deadlines | `LateLanding`, `MaxTs` | `check_writes` | `deadlines` | `deadlines.pml` |
+| Order, tokens, and "not applied" | `PipelineAcrossASeal`, `Failover` | `check_writes` | `order`, `tokens`, `not-applied`, `counters` | `writes.pml` |
+| No crash or wrong answer from pruned or damaged data | `DamagedObject`, `MissingRecord`, `BadManifest`, `DelayedPointer` | `check_answers` | `alive` | |
+| Answers within 4 s, failover, recovery | `UnreachableLeader`, `StoreOutage`, `LargestCommit`, `HeavyWriter`, `Relays`, `SharedCache`, `ColdStart` | `check_answers`, `recovery` | `answers`, `errors`, `failover`, `recovery` | |
+| Overload is shed, and a backlog of reads fails together | `Overload`, `NarrowLink`, `WriterAtTheLeader`, `DistantStore`, `ReadBacklog` | | | |
+| Wrong and frozen clocks | `WrongClock`, `Dates`, `Ages`, `Freeze`, `LongFreeze`, `UntrustedClocks` | `check_reads`, `check_writes` | `timestamps` | `reads.pml`, `lease.pml` |
+| A full store goes on | `FullStore` | `check_errors`, `recovery` | `errors` | |
+| Space comes back | `Blob`, `RewrittenBlob` | `recovery` | `space` | |
+
+`tests/e2e/durability/test_power_cut.py` also runs a real cluster on a directory that forgets whatever was not
+synced. `tests/data` holds a store and backups from each earlier release, which every build must open whole.
+`tests/migration` upgrades a simulated old store, killed at each request and raced by old nodes. `test_upgrade.py` rolls a cluster
+from a real build of the previous release to this one and back, under load. `make previous-release` builds that from the project's history.
+
+### The fault run
+
+```sh
+tests/faults/run                  # one fault of each kind; add --store minio for S3
+tests/faults/run --nodes 5 --readers 2000 --rate 5000 --seconds 1800 --faults 200 --out soak
+tests/faults/check soak           # judge a record again
+```
+
+It kills, pauses, partitions and restarts nodes, wipes and rolls back their caches, sets their clocks
+wrong, and stalls, fills and cuts the power of the store. It runs in network and mount namespaces of its
+own. Faults of the store's disk need root. It exits with 1 if a promise broke, and with 2 if too little
+succeeded for the run to count.
+
+Every error needs a fault that could cause it, on that node and at that time. A fault stops counting 1 s
+after every node has served again, and at the latest 4 s after it was undone, plus its own length if it
+dropped packets. `tests/faults/troubles.py` says what each fault may cause. A sync of the machine's own disk
+that takes over 0.5 s counts as a fault too.
+
+### Long runs
+
+On a 32-core virtual machine, at commit 346d177 unless the row says otherwise.
+
+| Run | Size | Result |
+| --- | --- | --- |
+| Simulation, at commit f4ac93e: seeds from 17000000, of which 15% ran with `--deputies` and 15% with `--failing-minio` | 80,000 seeds: 26 million requests, 5.0 million commits, 955,000 faults, 325,000 epochs | No write was lost. [18 seeds failed](bugs/three-fresh-seeds.md): one for a wrong date, since fixed, two for faults of the checker, and 15 for refusals. |
+| The fault run's soak, as above but for 25 minutes, on a directory, with `VARVE_FAN_OUT=2` | 2,000 readers, 465 faults, 270 epochs, 351,065 commits, 6.1 million reads | All 26 checks held |
+| The audit: `--nodes 20 --seconds 420 --seed 601`, on a directory | 1.6 million requests, 244,881 commits | All 79 checks that apply held |
+| The audit: `--nodes 7 --seconds 600 --seed 602 --serve='--fan-out 2'`, on MinIO | 2.2 million requests, 249,291 commits | All 80 checks held |
+| Fuzzing, at commit 9615dff or earlier | 10 minutes for each of 8 targets, 39.6 million inputs in all | No fault |
+| Fuzzing, at commit 22c4296 | 3 minutes for each target but RESP and tables, 13.2 million inputs in all. Only 429,000 were in the five targets that run a node or a cache. | No fault |
+| Scenarios, on the present code | Over 400 tests | All pass, or fail as expected |
+| Models | Up to 13 million states each | All hold |
+| Planted bugs, on the present code | Over 40 | All caught |
+
+Separate machines has runs with power cuts of virtual machines. Not
+tested: Amazon's own S3, NFS, and a power cut of physical machines.

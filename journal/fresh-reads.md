@@ -142,3 +142,33 @@ the sequencer and the handover.
 - That reads mostly waited for the record which the answer named, behind 15 pushes.
 - That the touch of a folder caused the worst second.
 - That one round trip in place of two messages would be cheaper. Followers ask nearly twice as often as they probed, and spend 3 µs more on a request.
+
+## In detail, at commit dd5d5e05
+
+### Current reads
+
+`LATEST` needs a View that is known to hold every write acknowledged before the request arrived. A clock can
+stop with its machine, so by default that takes evidence from after the arrival, which all waiting reads share.
+
+```
+follower    read arrives ── question ─────────────────────────────── answer: slot 7 ── serves, once it has applied 7
+leader                               └─ notes slot 7 ── look: open ─┘
+```
+
+Questions have a connection of their own, and a thread of their own on the leader. So they wait behind no write, record
+or client. All questions that are waiting share a look, and up to 16 looks overlap. One at the store begins no sooner than 3 ms after the last, unless that has ended.
+
+| Read | Evidence | The read waits for |
+| --- | --- | --- |
+| Any, on the leader | A look that finds the gate open | One request to the store |
+| Any, on a follower | The leader's newest slot, and then such a look | That, and a round trip. If the slot's record is held up for 0.75 s, the follower takes it from the store. |
+| `RECENT` or an age, on a follower that gets no answer | The end of the log in the store | The leader's next record. If it died with one unconfirmed, a lease. |
+
+A node whose clock is known to count a freeze needs less. As a leader it holds a lease, which
+takes the look's place. In either role it serves `RECENT` and ages by evidence up to 5 s old. Deputies take the look's place with no clock.
+
+#### Previews
+
+A fresh read must wait for every confirmed record, and a large one takes milliseconds to push and apply. So a record of 64 KiB or more goes to the followers just *before* the leader confirms it (F14).
+They add its rows in slices between their reads, and show none of them until the leader releases it. Its writes wait for the slowest follower, for at most 40 ms, and `varve_late_previews` counts the times that was not enough.
+Only a follower that has had a fresh read in the last 2 s, and that the leader feeds itself, gets previews.

@@ -48,3 +48,57 @@ default. Each step of compaction leaves one too: 13 MB of rows, overwritten with
 
 MinIO's bucket quota rests on a background count. With a quota of 64 MiB it took 600 MiB in 15 s, and no
 reserve covers that.
+
+## In detail, at commit dd5d5e05
+
+### A full store
+
+A flush or a compaction must write before anything can be deleted. So the leader holds room for them, as
+objects of random bytes under `reserve/`, and gives it up when the store refuses a create for lack of room.
+
+| The reserve holds room for | Its size, for *D* bytes of tables and blobs |
+| --- | --- |
+| The log | *D*/8, from 4 to 64 MiB, and three manifests |
+| Flushing ingest | The size of its rows. Commits wait while the reserve is smaller than that. |
+| One step of compaction | *D*/16, up to 128 MiB, and the largest table of each run. With blobs, as much again, or half the largest blob. |
+| Deletes | *D*/8, from 2 to 128 MiB |
+| Records, on a file system that runs out of inodes | 256 objects of one byte: 64 at once, and the rest as the log nears 512 records. From then until it has them all, commits wait for one after every four records. The last 12, or 72 on MinIO, are kept for elections. |
+
+That leaves about 42 MiB for data in a store of 64 MiB. The reserve shrinks to its peak of the last four
+checkpoint intervals. It grows within [the budget](one-budget.md#the-budget) until a commit has to wait for it,
+and then as fast as the store allows. To keep steps small, a table is at most *D*/32, and from 512 KiB to 32 MiB.
+
+The store is *full* from when the reserve cannot be kept whole until it has been rebuilt, with room to spare for a flush and half the log's share. If a job failed or ran
+meanwhile, the next step that is due must fit beside the reserve too. While it is full, `INFO` shows `varve_store:full`, and `varve status` fails with "the store is full".
+
+| While it is full | |
+| --- | --- |
+| Reads, pins, settings, `export`, `backup`, failovers and restarts | Go on. A pin, a setting or a write that changes nothing may wait a quarter of the lease. |
+| Writes of values | Get `FULL` |
+| Deletes | Go on. They free room only once the horizon has passed them, and until then they take some. Those that would take compaction's room get `FULL`. |
+| Compaction | Rewrites for any garbage at all, and empties the emptiest blobs first. Steps are sized by the room that there is, down to one blob or one table of each run. |
+| Checkpoints | Come when they would free something, whatever the interval, or when the log has used half its share, or half the room that is left |
+
+To free a full store, `UNPIN`, lower the retention, delete keys, or give it room. Writes resume by themselves.
+A burst of writes can make a small store full for a few seconds, until a flush frees the log. The Python
+client and `import` wait that out. A large value that does not fit gets `FULL` even while smaller writes
+go on, and then too the leader rewrites for any garbage.
+
+A step that does not fit is tried again smaller, after pauses that double up to 5 minutes. More garbage or more room ends the pause.
+
+A leader that has run short takes only steps that fit in the reserve. If a blob is too large for those, it tries to
+hold as much more room as the data takes, up to 512 MiB, and repacks the blob once that succeeds. A try that fails
+fills the store for a moment, and the pauses between tries double up to 10 minutes.
+
+A candidate that finds no room for its claim, door or start deletes filler, all that the newest checkpoint has condemned, and the log
+before that checkpoint. A leader collects nothing in its first 2 s, so if none lasts longer, the store stays full. An object that cannot be deleted is logged and tried again, and holds up no other.
+
+| Limit | What to do |
+| --- | --- |
+| One root in 256 is never deleted, and each takes a block. On a file system, a full store of 64 MiB loses up to 16 KiB of its reserve a day to them. Once the reserve is gone there is no leader. | Free a small store within a few months. |
+| Each change of leader leaves three small objects for good, and two roots until the next milestone. In a full store they come from the reserve. One of 64 MiB had no leader after 1,281 changes, or after about 40 if it was out of inodes. | Free a full store before nodes restart that often. |
+| A store that is not full loses 16 MiB a year to roots, at the default checkpoint interval. One of 64 MiB that overwrites keep filling loses about 2.5 MiB a day. | Allow for that in a small store. |
+| Another program on the same disk can take the room that the reserve gives up. Once the garbage is gone too, there is no leader until there is room. | Give the store a disk or a quota of its own. |
+| MinIO keeps deleted objects for 5 minutes unless its disk is 95% full. On a disk so small that the reserve is over 5% of it, room can come back that much later, and there may be no leader meanwhile. | Shorten MinIO's `delete_cleanup_interval`. |
+| MinIO counts a bucket's usage in the background, so its quota can be passed by far more than the reserve. There is then no leader. | Limit MinIO by its disk. |
+| A store that filled under 0.1.0 has no reserve. | If its garbage is not enough, give it room once: 8 MiB, twice the size of `log/`, and the step above. |

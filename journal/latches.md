@@ -63,3 +63,23 @@ Its store now hides any object from every kind of request, and lets a create rep
 
 On MinIO a commit is three requests in a row, where it was two, and an election takes four or five more. [Measured figures](cost-of-present-proof.md).
 An epoch that began while some drives were away can need them, or the others, to end: see [the bug](bugs/false-miss-loses-writes.md).
+
+## In detail, at commit dd5d5e05
+
+### Latches
+
+MinIO says "not found" of objects that it has, while some of its drives or servers are away. But without versioning it never gives old bytes. So on any S3 server but Amazon's,
+Varve proves that something has not happened by reading a *latch*: a small object that holds zero until whoever does the thing overwrites it. A node that cannot read a latch waits, and logs its name.
+
+| Latch | Raised by | Found down, it proves that |
+| --- | --- | --- |
+| The gate, which a look reads in the door's place | A candidate, after its claim | Nobody has taken over |
+| The next slot's *mark*, which each record names | The leader, between that slot's record and its reading of the gate's latch | The log ends here |
+| The turnstiles and pledges of eight *rounds*, which each start names | A candidate, before its start | No other start has been chosen |
+
+A record whose upload was cut short may be locked or unreadable. Nobody waits for it if its mark is down.
+
+A commit there takes three requests in a row, with the look for the claim beside the mark, and an election four or five more than elsewhere. No node follows or succeeds an epoch that has no latches, until an operator has ended it.
+
+If the store has truly lost the log's last records or their latches, or eight elections in a row were cut short, nobody can lead. Make sure that **every drive and server
+of the store is there**, and run `varve takeover --store URL --store-is-whole`. It ends the log where the store shows it to end, and gives up any write beyond.

@@ -121,3 +121,33 @@ All of these ran on a machine with two to four times more work than cores.
 - A directory lists the log by examining every file, which holds a core for 25 ms.
 - Followers still warm index blocks that point reads never use.
 - A table's end depends on how many compressors ran, through the estimate of its size. To rebuild a job from its recipe, that must be in the recipe, with the chore and the room.
+
+## In detail, at commit dd5d5e05
+
+### The budget
+
+Tables, manifests and repacked blobs share a disk or a link with the log and with clients. So the leader writes them in small
+pieces, at one even rate for all. Backups and restores are not paced.
+
+The rate is the sum of four claims. Flushes go first. Merges, purges and drains of blobs take turns, a step at a time, in proportion to
+their claims, so none starves another. One whose step fails pauses while the others go on. `INFO` gives the rate, each backlog, and in `varve_budget_set_by` one of these words.
+
+| Word | The claim |
+| --- | --- |
+| `flushes` | 1.25 times the rate at which ingest fills or large values arrive, and at least 16 MiB a second |
+| `merges`, `purges`, `drains` | With a backlog of *B*, that times 0.4 log₂(2 + *B* / 256 MiB) |
+
+| Word | The rate has no limit while | If that lasts |
+| --- | --- | --- |
+| `ingest` | Ingest is over 576 MiB | Flushes limit the writers |
+| `runs` | There are 16 runs | Merges limit the flushes |
+| `room` | The store is full, or commits wait for the reserve | [Free the store](full-store.md#a-full-store) |
+| `interval` | A flush has taken half the checkpoint interval | |
+| `load` | Ingest or large values arrive at over 64 MiB a second | |
+| `checkpoint` | A `CHECKPOINT` waits | |
+| `index` | An index is being built | |
+
+It rises steeply as `ingest`, `runs` or `interval` comes near. Jobs build tables only a little faster than they may write them, so their reads and CPU time are even too.
+
+On S3, uploads also slow by 30% when for 50 ms every create of the log takes over twice the quickest plus 30 ms (and over 100 ms, while the rate has
+no limit). A store whose times scatter is allowed up to 100 ms more. They keep 4 MiB a second plus twice the log's rate. If `varve_store_upload_backoffs` rises steadily, the leader's link or the store is too slow for the load.

@@ -271,3 +271,33 @@ would keep a slow store down. Catching up has an allowance of its own: with one 
 
 A client that sent 63,400 writes during a stall and closed had 4,196 committed, before and after: the first reply
 resets the socket, and the rest are dropped. That was left as it is.
+
+## In detail, at commit dd5d5e05
+
+### Send, hold or refuse
+
+`WriteGate::Decide` rules on a node's oldest held commit, by the first rung that applies. A commit that arrives while
+the node has 64 MiB of writes is refused. Other commands, such as a pin's renewal, are neither held nor refused here.
+
+| The commit | Ruling |
+| --- | --- |
+| Has waited until the leader would refuse it | Refuse |
+| Deepens its connection's pipeline, and the overload has lasted | Refuse |
+| Would probably be late, while a newer one would not | Pass over. It is refused when its time is up, unless the overload ends first. |
+| Fits in the write window, and on a follower in the link window | Send |
+| Is the leader's own, and fits in the leader's share | Send |
+| Any other | Hold |
+
+### Mechanisms
+
+Their constants are in `src/flow`, and the simulator varies them.
+
+| Mechanism | What it does |
+| --- | --- |
+| The write window, on every node | Limits the bytes of undecided commits, so that they queue for about 100 ms in all, to be judged and to be pushed. The store's latency does not count. A follower's commit keeps its room until its record is pushed, and while there is a queue the follower spreads its commits evenly. The leader's own commits count the delay of its pushes to most followers, and how long those links have been full. The leader may also send a quarter more than the average follower. Commits that wait for the leader's lookup take no room (W3). |
+| The link window, on a follower | Limits the bytes on their way to the leader to what the link, and the pushes coming back, lately carried. Only a probe's reply makes room, so probes and pin renewals never have a long queue ahead. |
+| Gathering, on a follower | Leaves a 32nd of the last commit's time, and at most 4 ms, between two packets of commands, so that the leader wakes less often. |
+| The flight window, on the leader | Limits the bytes of batches on their way to the store, so that they queue on a narrow link for about 250 ms and nobody stands for election. Other commits wait to be judged, where the write window sees them. It starts each epoch at 512 KiB, and doubles with each quick round trip of full batches, up to 16 records of 4 MiB. The store's latency does not count. Its constants are in `src/sequencer/flight_window.cc`. |
+| Withheld pushes, on the leader | A follower whose link has been full for 100 ms, while most are not, is pushed no new records, so its probes' replies have no long queue ahead. It reads the store. Whenever its link is clear it is sent a piece of what it still lacks, from 128 KiB and doubling, until it has everything. A follower that has just connected catches up in the same way. |
+| Shedding | When waits stay long and do not shrink, refuses the writes that deepen a connection's pipeline. A connection that waits for its answers is slowed instead. |
+| The leader's throttle | [Slows and then holds](compaction.md#heavy-writes) writers that outrun the checkpoints |

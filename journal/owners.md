@@ -78,3 +78,60 @@ In the same way it loads all hash indexes if they all fit.
 - Ranges are not levelled by requests.
 - A table that was written before the ranges began, and spans three or more, keeps its homes by hash until it is merged.
 - Nothing here was run at 40 million rows, on a distant store or on separate machines.
+
+## In detail, at commit dd5d5e05
+
+Once the tables no longer fit in three quarters of the smallest disk cache, the leader divides the keys into *ranges*, and each range
+gets an *owner*. The owner keeps the range's tables on its disk, and Varve's own clients send their reads to it. There is nothing to configure.
+
+Ownership is only a hint. Any node serves any key, from the owner's disk or from the store. An owner that is dead, slow or
+mistaken costs time, and never an answer.
+
+| | While the tables fit | With ranges |
+| --- | --- | --- |
+| A node copies | Every table | The tables of its own ranges. It fills spare room with what its readers miss often. |
+| It loads the hash indexes of | As many tables as fit in half of `--cache-memory` | All if they fit there, and otherwise those of its own ranges |
+| A table's [home](shared-cache.md#the-shared-cache) is | Another node for each MiB | The owner of its range |
+| Merges and purges are written by | The leader | [The owner](compaction-in-parts.md#parts), in the leader's zone |
+| A large value's home is | Any node, by its place in its blob | The owner of its key's slot |
+
+The disk caches of a zone should together hold all the tables, with a third to spare. Reads of what they lack go to the store.
+
+### Ranges
+
+There are about 96, or that many for each 24 nodes. Each checkpoint lists them, so all nodes have the same.
+
+| When | Then |
+| --- | --- |
+| A range has over 1.5 times its share of the live rows | It is split, at the start of a table |
+| Two neighbours together have less than one share | They are joined |
+| A flush or a compaction passes into another range | It starts a new table, unless the last would have under 512 KiB of rows |
+| A node joins or leaves, or the lead moves | About an eighth of the ranges move, with 16 nodes. Each new owner copies its tables from the last. |
+| There are fewer than two ranges for each node | They are not used. A range is at least one table, and keys that share their first 128 bytes are one range. |
+| The tables shrink to 60% of the smallest disk cache | The ranges end |
+| A node of release 0.4.0 has been a member in the last 10 minutes | There are no ranges |
+
+No node owns much over 1.1 times its share of the bytes. The leader owns nothing if three other nodes of its zone have disk caches.
+Ranges are level by bytes and not by requests, so a load that reads mostly one small range of keys is best sent without routing.
+
+A range's first key stays in the manifest after that key is deleted, until the range is joined to the one before.
+
+### Zones
+
+With `--zone`, each zone has owners and homes of its own, and [its own relay](replication.md#relays). So tables and large values
+never cross between zones, and the store serves each of them once to each zone. Give each client an address in its own zone.
+
+A node that is alone in its zone shares no cache. If your zones are racks of one or two nodes, and the tables outgrow those, leave `--zone` out or
+give several racks one name.
+
+### Clients
+
+| | Python | `import`, `export` and `backup` |
+| --- | --- | --- |
+| Leaves the leader of four or more nodes | For a follower of its zone | The same |
+| Sends to the owner | `get`, and a `get_many` whose keys mostly have one owner | Each page of a scan after the first |
+| Asks for the map | Every 30 s | Every 5 s |
+| An owner that fails | Is given 1 s, and then passed over for 30 s | Is passed over until it answers again |
+| Nodes behind a firewall | After three such failures and no success, it routes nothing for 10 minutes | Are never used |
+
+A key that a client reads very often is not routed, since it would swamp its owner, and every node soon has it in memory. Writes are not routed.

@@ -88,3 +88,29 @@ could show. It was taken out.
 Half the simulator's seeds draw a fan-out of 1 to 3, and half compress records. In 20,000 fresh seeds none
 failed, 6,111 had a follower fed by a relay, and 1,209 had one give up a late relay. The run of 256 nodes
 passes. `VARVE_FAN_OUT=2 tests/faults/run --nodes 5` puts relays into the unchanged fault run, which passes.
+
+## In detail, at commit dd5d5e05
+
+### Relays
+
+```
+                 leader           every follower also has its own link to the leader,
+           ┌───────┼───────┐      for probes and writes, and one for proofs
+         relay   relay   relay    at most --fan-out of them, 15 by default
+         ┌─┴─┐   ┌─┴─┐   ┌─┴─┐
+         ○   ○   ○   ○   ○   ○    the rest, spread evenly
+```
+
+At that default, 16 nodes have no relay until the leader's link fills, or its pushes pass 400 MiB/s. It then feeds only
+the square root of its followers, and at least four. It feeds more again once the log's rate has halved, or after 10 minutes, or after 3 s if only slow probes suggested a full link.
+A relay passes a message on before it decodes the record.
+
+With `--zone`, a relay feeds only its own zone. In each zone but its own, the leader feeds one follower in eight.
+
+| When | Then |
+| --- | --- |
+| The leader names a relay | The follower changes over once that relay has sent it a record, and it has all the earlier ones |
+| The relay's link closes, or it skips a record that the child lacks | The child asks the leader for what it lacks, at once |
+| A probe's reply names a record that the relay does not send in time | The same, and within a second or so the leader names another relay. A relay has 25 ms and two round trips, or 2 s while the leader's own pushes are queueing. |
+| A follower lacks records | It gets them from the leader's last 32 MiB, and older ones from the store. Meanwhile it keeps the newest pushes, in 64 MiB and what room its ingest has left. If it is losing ground, it jumps to the next checkpoint. |
+| The leader changes | Every follower dials the new one, which builds a new tree |

@@ -52,3 +52,35 @@ MinIO's place: commands, transactions, pins, deputies, cold starts, backups, ope
 | The same again, on the same OSD | 145 passed. Five tests of backups failed once the OSD was full, when the gateway stopped answering even gets. |
 
 So a full Ceph shows as an outage, and not as `FULL`. An OSD in memory says nothing of syncs, and Ceph is not in CI.
+
+## In detail, at commit dd5d5e05
+
+### Renewal
+
+| When | A process |
+| --- | --- |
+| Half of the key's remaining life has passed, or 10 minutes | Asks the source again, in the background. Token files are read afresh each time. |
+| That fails | Warns, goes on with the key that it has, and tries again within 10 s |
+| The store says that the key is wrong or has expired | Asks the source at once, though at most once a second, and sends the request again with the new key. So a key that you replace in a profile's file is taken up when the old one stops working. |
+| It has no key yet, and the source is away or its program fails | Treats that as an outage of the store: a node waits, and logs why |
+| It has no key yet, and the source refuses | Treats that as [a refused key](s3-addresses.md#s3) |
+
+`varve_store_key_renewals` counts new keys, and `varve_store_key_failures` the failures of the source. Alert on the second, which rises
+well before the key runs out. A key in variables changes only with a restart, so use another source for one that expires.
+
+### Profiles
+
+The profile is `AWS_PROFILE`, or else `default`. Its files are `AWS_CONFIG_FILE` and `AWS_SHARED_CREDENTIALS_FILE`, or else
+`~/.aws/config` and `~/.aws/credentials`. The packaged service cannot see `/home`, so set those variables for it.
+
+With a key in variables, no profile is read. Otherwise these settings stand in for their variables where those are unset: `region`,
+`ca_bundle`, `endpoint_url` (also under `s3` and `sts` in a `services` section), `ignore_configured_endpoint_urls`, `use_fips_endpoint`,
+`use_dualstack_endpoint`, `web_identity_token_file`, `role_arn` and `role_session_name`.
+
+`credential_process` is run by `/bin/sh`, with no input, and has a minute to print its key. Its standard error is dropped, since it may hold secrets.
+A profile for single sign-on, or one that assumes a role with another key, is refused. Reach it through the AWS command line:
+
+```ini
+[profile varve]
+credential_process = aws configure export-credentials --profile my-sso-profile
+```

@@ -102,3 +102,25 @@ in their 20 s, across four pickups. With two nodes, the scanned follower was pau
 - A later `backup` of 5,000 changed values took 1.6 s from the far store, against 0.8 s with no delay.
 - `restore` and `verify` read each table 4 MiB at a time. `verify` reads four tables at once.
 - Nothing here was timed on S3, or with peers' disk caches.
+
+## In detail, at commit dd5d5e05
+
+### Reading ahead for scans
+
+A page of `RANGE`, `SCAN` or `DIGEST` reads each run in windows that stay out of the memory cache. The node keeps
+what the page has not used, and hands it to whichever request goes on from that key. So a scan fetches each
+byte once. From its second page on, a scan that has had to wait for a read also asks for more than it needs.
+
+| | Tables | Large values |
+| --- | --- | --- |
+| The most that a scan reads ahead | 8 MiB of each run | 32 MiB, or about 800 values |
+| In gets of | 64 KiB to 1 MiB | One value, unless it is cached. Without a disk cache, up to 4 MiB of neighbours in a blob. |
+
+The lead grows up to fourfold at each wait, and shrinks once reads take over 150 ms, so a scan does not fill a narrow
+link. It runs on into the next table. Where the page cache has the data, nothing waits and nothing is read ahead.
+
+All scans together keep at most an eighth as much as `--cache-memory`, on top of it. One that finds no room fetches
+each page with one get for each run. A scan that has asked for nothing for 2 s gives up its room to others.
+
+A page waits for as much of the reads' memory as the last one took, before it reads anything. If it
+needs more and there is none, it ends early. With the default buffers, about 25 full pages are read at once.

@@ -115,3 +115,81 @@ candidate was killed, and the others waited a lease for it. The first two were n
 - Claims, doors and starts stay for good: three small objects for each epoch, where one fence stayed before. A full store of 64 MiB had no leader after 1,281 handovers, where
   0.2.0 passed 2,500. Out of inodes, it lasted 41 failovers against 84. Doors of started epochs could be collected, if the model allows it.
 - A failover still waited for `lease` of silence, until [ballots](quick-failover.md), which also deal with the slow elections above.
+
+## In detail, at commit dd5d5e05
+
+### The gate
+
+Epochs are numbered, and only epoch *n*'s leader writes its records. A node that wants to take over first creates the
+*claim* of number *n* + 1, which closes that leader's *gate*. Only then does it find where the log ends. The leader does the
+reverse: it makes a record durable, looks at the gate, and only then acknowledges. So one always sees the other.
+
+```
+leader      write 7 ── look: open ── OK          write 8 ─────────────── look: closed ── steps down
+candidate                                  claim ── finds 7, and no 8 ── start: "epoch n ends at 7"
+```
+
+Record 8 may land at any time, and nobody reads past the start. Had it landed sooner, the candidate would have kept it. Either way
+the node that took the write learns from the log what became of it. No clock is involved, and it does no harm if the store lets a create replace an object.
+
+A look asks for the claim and for that number's door, side by side, so one lost object opens no gate. Each is a `stat` in a directory, and a `HEAD` on S3.
+
+### A change of leader
+
+The log always waits for one node: its leader, a named successor, or a candidate. Any claim deposes that node, so a follower
+stands only on a second opinion that it has failed (F12).
+
+| Whose | Asked for | It stands if |
+| --- | --- | --- |
+| Its peers' | When its link to the leader closes, or after a quarter of `lease` (at least 250 ms) with no reply and no confirmed record | Most nodes have lost the leader too, and the leader refuses the link or does not answer in 50 ms |
+| The store's | When the log has stood still for `lease`, though a leader writes at least four records in one | The store answers a harmless create, and the log still has not moved |
+
+A node that is asked leaves the claim to the one that asked. "Most nodes" counts the members of the last 10 minutes, less those that have left and refuse the link.
+A node that refuses the link counts as agreeing after half a lease, unless no other follower agrees, or the leader has written since the link was lost.
+After a silence that ended well, a follower allows twice its length for a while, and one that has itself waited 60 ms for a core in the last 5 s allows the whole lease.
+So a loaded machine is given more time. While the store fails some of its own attempts without being down, a node that has peers to ask waits for the store's opinion until a lease after the last of them, and at most 5 s. Nobody stands before a stated lease is over.
+
+A campaign then takes these steps:
+
+| Step | Why |
+| --- | --- |
+| 1. It lists the log from its end on, unless a mark has proved that end. | The listing may show a record that the store would not give. |
+| 2. It creates the next number's claim, with a random value, and never sends that again. | This closes the gate. |
+| 3. It finds the number's *door* absent, writes it, and reads its own claim back. | At most one candidate gets through, even if claims replace each other. |
+| 4. Meanwhile it makes sure where the log ends, and that all before that is durable. | The old leader can acknowledge nothing beyond. |
+| 5. It waits out any lease that the last records state. | A leader with a trusted clock may be serving reads by it. Others state none. |
+| 6. With latches, it wins a round. If an earlier round chose a rival's start, it writes that one, and goes back to step 4. | The store may hide a rival's claim, door and start. |
+| 7. It writes the epoch's *start*, which names that end, and looks at its own gate. | A later candidate that found no start would pass this epoch over. |
+
+Nodes follow the winner once they have read its first record, and send it their undecided writes. A candidate that dies is replaced
+as a leader is. A node waits longer while its own creates are slow, and twice as long for each rival that it has cut short, or, with latches, for each claim in a row from the third on. A node that may not lead takes these steps only to confirm a dead leader's last records, and leaves the epoch vacant.
+
+A leader sends no more records while one is overdue, by a sixteenth of the lease and twice the store's usual time, or by up to four times that while the store takes its others. So one
+that gets no replies from the store is replaced after a lease.
+
+| The store's creates take | Then |
+| --- | --- |
+| Over a quarter of `lease`, but under `lease` or 1 s | Followers ask each other after `lease`, or a little over two creates if that is longer, and ask the store after four. Reads wait for a look, even with trusted clocks. |
+| Longer still | The leader does not answer its followers, and [yields](failover.md#a-leader-that-serves-too-few) to a node whose requests are quicker. Without deputies, fresh reads wait for its next record. If there is no such node, its log says so every 10 s. Send it `CONFIG SET lease` with the value that it suggests. |
+
+On any S3 server but Amazon's, a create is two requests. The times above are then those of both together, and the limit of 1 s is 2 s.
+The mark is raised beside the second.
+
+`STEPDOWN` and SIGTERM skip the wait: the leader gives up its lease, and names a successor in its last
+record: the follower that is furthest along the log, unless `STEPDOWN` names one. The others leave it the
+election for a lease, or about nine of the store's requests if that is longer, and the old leader longer still. A node whose last reading
+of the store failed, or has hung for 3 s, is passed over. A leader also hands over
+when its checkpoints have made no progress for 20 s, or when for some seconds it has run less than a third of the time and a follower is not so starved.
+
+### One store for all
+
+| When | Then |
+| --- | --- |
+| The store is emptied, or `init` or `restore` puts another cluster in its place | Its nodes acknowledge no write that arrives after that, and exit with `CORRUPT` within about a second. They read the object `cluster` back beside each create, before each root and delete, and once a second. |
+| A node starts on a copy of the store | It asks the leader that the copy names to write a record, does not find that in the copy, and exits. If that leader cannot be reached, it exits after a lease, since the log says where the store was. `varve takeover --store-has-moved` accepts the copy, and is needed even if that is at the original's path. An image of a local disk is told apart only on a machine of another name, outside containers, and if a node has led since the last `takeover`. A copy of a stopped cluster is refused too, and so is one of a store that has never had a leader: `init`, `restore` and `takeover` record the place as a leader does. Clone a cluster with `backup` and `restore`. |
+| A node starts on a store that has lost its last records, was rolled back, or is an old copy | If its `--cache-dir`, or `reached/` in the store, names a later record, it exits with `CORRUPT`. Nor does a running node or `takeover` end the log short of `reached/`, or of a copy's marks. To accept the loss, stop all nodes, and delete `reached/`, each node's file `confirmed`, and `latches/` in a copy that has left MinIO. That file trails the log by up to 100 ms. `reached/` trails by about a second, and stands still in a full store. |
+| A record vanishes from the middle of a running leader's log | The leader finds that by listing the log, once a second, or up to 30 s apart if listings are slow. It makes a checkpoint, after which nothing is lost. If that takes over about 10 s, or the newest root has gone too, it exits with `CORRUPT`. |
+| The store lets creates replace objects | Nothing is lost. Records and starts have one writer each. A new leader writes its first root twice, and deletes only by the second, which no earlier leader can name. |
+| The store misses an object that exists | Nothing is lost. A node that needs it waits, and logs its name. |
+
+On S3 servers other than Amazon's, a missing id or record ends no node, since it may come back. The node writes nothing, logs the name, and waits.

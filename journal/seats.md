@@ -74,3 +74,65 @@ Of the cluster tests on MinIO, three failed by the new default. Each killed all 
 On MinIO a campaign closed the gate and only then asked for the dismissal, one request more in a row than without a panel. That order matters only to the 32 s wait. A candidate that has its promise before it claims, as it nearly always does, now closes the gate beside its other requests.
 
 It was found in an audit with deputies on an overloaded machine. A campaign took over 1.25 s under a flood of writes, a rival cut it short, and 207 requests were refused in a failover of 2.9 s. One request in about a dozen explains only a part of that.
+
+## In detail, at commit dd5d5e05
+
+### Who serves
+
+The leader draws them by lot from its followers, and every record names them. They hold no data, but with `durability deputies`. Give each node a `--zone`, and the leader and its deputies
+span as many zones as they can. Without zones, all three may be in the one that is lost.
+
+The leader and each deputy need a `--cache-dir` that outlives the process and the machine's boot, on a local file system that records when files were made, as ext4, XFS and Btrfs do.
+A node takes no seat if that directory is in memory, or in a container's own layer. It cannot tell a volume that goes with its pod or instance, such as an `emptyDir`, from one that lasts.
+
+| When | Then |
+| --- | --- |
+| A deputy's answer is 5 ms late | The leader asks the store too, and takes the first answer. |
+| It has been silent for 0.3 s, or its link closes | The next record names another. Until that is confirmed, the store answers. If the store had already stalled, the same deputy is asked and dialled again. |
+| It has been late for as long | Another follower is asked the same questions for 2 s. It takes the seat if the deputy was late for half of that time, and four times as long as itself, unless that would cost a zone. Each follower is tried once a minute at most. |
+| A follower would add a zone | It takes the seat of a deputy whose zone has another |
+| Too few nodes can serve, or the leader cannot | Records name nobody, so the store answers and any node may take over. |
+| The leader hands over or stops cleanly | Its last record names nobody. |
+
+`varve status` has a note while missing seats, or writes with `NOTAFTER`, send fresh reads to the store. `INFO` shows that too, and the deputies' names. The leader counts `varve_vouches`, `varve_late_vouches` and `varve_panels_named`.
+
+### A change of leader
+
+The leader and its deputies are a *panel*. All of them must vouch, so any one can end it. Besides [closing the gate](sealed-epochs.md#a-change-of-leader), a candidate
+has one member promise never to vouch for that panel again, and only then finds where the log ends.
+
+```
+leader      read ── ask: yes, yes ── value       read ────────────── ask: yes, no ── look: closed ── steps down
+candidate                                  claim ── a deputy promises ── finds the end ── start
+```
+
+A seat belongs to one process, not to a name or an address. Before it serves, a process locks the file `ledger` in its `--log-dir`, or else its cache directory, and writes its id there.
+A later process that gets the lock speaks for it. So a restart of every process needs nobody, as long as one member's directory has survived.
+
+| A later process starts | Then a candidate |
+| --- | --- |
+| On the same machine and disk, with no reboot | Goes ahead at once |
+| After a reboot, on a volume that was moved, or on an image of the disk | Needs such a process for **every** seat, since one disk may be an image of a member that still runs. It asks only itself and the members' old peer addresses. It then closes the gate and waits 32 s. Any member's own answer ends the wait. |
+| On a copy of the directory | Gains nothing, since an entry holds only in the file that it was written to |
+
+### Takeover
+
+If no member answers, each node logs this, and `varve status` says it too:
+
+```
+no node can take over, because the last leader and all its deputies (node0, node3, node4) are unreachable, have rebooted or have lost their
+cache directories. Bring back one that has not rebooted, or else all of them at their addresses. If that cannot be done, run `varve takeover`
+```
+
+Until then, the other nodes serve only the past. If the members will not come back soon, run:
+
+```sh
+varve takeover --store s3://bucket/prefix
+```
+
+It refuses if the log grows within 2 s, and does nothing if the log names no deputies. Otherwise it closes the gate and waits 32 s, and then any node may lead.
+In a full store it takes its room from the reserve.
+
+With `durability store`, no acknowledged write is lost, even if the members are in fact alive. Nor do they serve a stale read: a panel vouches only for 30 s after its leader last found the gate open, by the
+clock of every member. That takes one clock that has counted the wait. So do not run `takeover` while the machines of **all** members are suspended, unless one of them
+reads its host's clock.

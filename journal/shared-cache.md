@@ -234,3 +234,102 @@ Wrong guesses:
 - A large value still crosses a link in one burst.
 - A home's limit on what it serves is for each peer, not for all together.
 - Values over 4 MiB are not cached, and a writer does not keep the large values that it uploads.
+
+## In detail, at commit dd5d5e05
+
+### Caches
+
+| | Memory | Disk |
+| --- | --- | --- |
+| Bound | `--cache-memory`, which covers the bookkeeping too | `--cache-disk`, about a million files, and the room in its file system |
+| Holds | Tables' hash indexes, decoded blocks, and values from blobs if they are small | Tables in aligned 1 MiB units, and pieces of blobs up to 4 MiB |
+| Filled by | Point reads and short ranges | The same, reads of large values, peers' reads, pickups, and the tables that the node writes |
+| After a restart | Empty | Kept |
+
+Both evict by S3-FIFO, so what is read once does not push out what is read often. Long scans and
+compaction use what the caches hold of a table, and add nothing. If a node's share of the tables does
+not fit, its full disk fetches a unit only when it misses twice in a short while, and until then just the
+block. A table leaves the disk 10 s after a checkpoint has replaced it.
+
+The disk cache lives in `units/` under `--cache-dir`. Each file is a run of 4 KiB pages: an 8-byte
+XXH3 checksum, seeded with the file's name and the page's number, and then the bytes. The name holds
+the cluster's id, the object and the range. Every read checks its pages, or the block that it gives, so `units/` may be old,
+damaged or another cluster's, and may be deleted while the node runs. If the file system has less
+room than `--cache-disk`, the node warns once and makes do with that, leaving up to 256 MiB free. It starts even with no room to make the directory. A second
+node that is given the same directory refuses to start.
+
+A slow disk is a miss. Once a read has taken 0.5 s, the node reads only what the page cache holds, and once a write has
+taken 5 s, it stops filling it. It logs either once, and goes back 5 s after the disk has caught up.
+A node that starts or stops waits 3 s for the disk. The kernel may keep an exited process until the disk
+answers, but its ports are free.
+
+A serving thread reads a unit, or without a disk cache a directory store's table, itself when the kernel has it in
+memory. A point read then keeps the block in the memory cache only on its second miss. Otherwise the read goes to a
+worker thread. That takes a file system with `RWF_NOWAIT`, such as ext4, and for most files Linux 5.12.
+Leave the page cache some room beside `--cache-memory`.
+
+Beyond `--cache-memory`, the disk cache takes about 200 bytes of memory for each file, and up to
+64 MiB for units on their way to the disk.
+
+### The shared cache
+
+Nodes with a disk cache read from each other's, over the peer port. There is nothing to configure, and a
+node with `--cache-disk 0` takes no part. Each unit of a table, and each large value of up to 4 MiB, has a
+*home* in each zone: the owner of its keys, or else the live node that ranks first for it by a hash of its peer address. A read tries memory, the
+node's own disk, and then the home. The home tries its disk, the node that ranks second, and then the
+store. So the store serves each piece about once to each zone, however many nodes want it. But while its gets take over
+0.15 s, each node that waits for a piece may get it too.
+
+Once four nodes of its zone take part, the leader is nobody's home, since its link carries the log. Each unit for which
+it ranks first falls to the node that ranks second, which asks the leader for it only when a reader is waiting.
+What the leader's own disk lacks for a compaction comes from the store. So do pieces of 64 KiB or more, for 2 s
+after half of its followers have had their probes queue for over 50 ms.
+
+| When | A node keeps |
+| --- | --- |
+| The tables fit in three quarters of its disk | All of them |
+| They do not | The tables of its own ranges, and as many of the other units that its readers miss as fit. It asks their homes for blocks of the rest. |
+| A large value has its home elsewhere | A copy, if it is read twice in a short while |
+
+A reader waits only for its own block, and the unit is copied afterwards. Long scans and compaction use
+what homes hold, and otherwise the store. A whole value over 4 MiB is always read from the store.
+
+A peer gives bytes or nothing, and its bytes are checked as the store's are. Only the store can say that
+an object is missing or damaged.
+
+| A home that | Costs |
+| --- | --- |
+| Refuses connections | Nothing. The next in rank takes its place until it answers a ping. |
+| Is slow for any reason | 0.15 s, plus 0.1 s for each MiB, and then the reader asks the store too. For 2 s after the store answers first, the wait is an eighth of that, and the leader does not ask that home. A node in its first second, or that still lacks its own units, waits up to 2.5 s for a home that says it is waiting for the store. Only 8 readers at once ask the store too, unless it answers within 0.15 s, and first in four races of five. |
+| Is paused or cut off | The same, until it has been silent for 0.25 to 0.3 s and the next in rank takes its place. A node that is still filling its disk keeps it in its place for 2 s. |
+| Cannot reach the store | The same, for 0.75 s. Then its peers at once fetch what it lacks for themselves, until the store answers it again. |
+| Finds the node that ranks second slow | As much as a slow home, once for the whole unit. The home then takes the rest from the store. |
+| Holds a damaged unit | One get. It is told, and drops the unit. |
+
+#### Copies
+
+The leader announces each table as soon as the store has it, so most of a checkpoint is on the nodes' disks
+before it is committed. A pickup waits up to 3 s for the rest, and up to 1 s more to load indexes. Copying
+goes on after that.
+
+| | |
+| --- | --- |
+| Order | First the node's own units, for which it is the home. Then a pickup's, those that readers missed, announced ones, and what a starting node lacks. A table's indexes come before its rows. |
+| Size | 56 KiB at a time from a peer, and 128 KiB from the store. A home takes whole units while a reader waits for one, or it lacks over 32 MiB of its own. |
+| Pace | 24 MiB/s, or a fifth of the backlog each second if that is more |
+| At once | 2 to 16 slices from peers. The number falls while they come 10 ms late, but not below one for each 64 MiB of backlog. A leader that is nobody's home takes half as many. No home is asked for more than twice its share. |
+
+#### Starting cold
+
+When every node starts at once, none leads yet, so they learn of each other from the node that led at the
+last checkpoint. They then share the log records that they replay, too, and fetch tables at only 3 MiB/s
+each until the replay ends. If that node is not back at its old address, each reads the store for itself
+until one leads.
+
+If all the disks are empty too, the store must then send every table once. Each home fetches its own units
+first, and serves copies only slowly meanwhile. A node that has finished does not wait for a slower home: it
+reads the blocks that it needs from the store.
+
+Under a heavy load, a read or a conditional write may have to wait until the store has sent its unit, and fails
+after 3.5 s. So `/readyz` says `warming` until a node has nearly all of its own units, and has loaded the indexes with which a
+lookup takes one block. It does not wait for the copies that follow.

@@ -240,3 +240,30 @@ an upload got `FULL` just after the leader had said that there was room. `Overlo
 - A drop does not say which follower it was, so two drops of one follower excuse a failed handover to two.
 - A follower that has stopped reading the log still warms a checkpoint for up to 4 s. Writes that fill its ingest in that time would keep
   it behind for as long as they last. Only a tiny ingest has shown this.
+
+## In detail, at commit dd5d5e05
+
+### Excuses
+
+An error that is no verdict on the request must be explained by trouble that can cause that error on
+that node. An error that follows a wait needs trouble for the whole wait, less the 0.3 to 0.9 s that a
+request may take anyway. So a short fault excuses no timeout, and no fault excuses an early one.
+
+| Step | File in `sim/run/` | What it holds |
+| --- | --- | --- |
+| Troubles | `trouble.h` | What happened to which node, and when. `StoreRecorder` notes each request that was really slow, failed or garbled, and each kill. Other faults call `Stage::Note`. A freeze lasts until its process really runs on or dies. |
+| Excuses | `excuses.cc` | What that means for each node's clients, with the time to recover. A cut link counts only if it leads to the leader, and a dead leader only until a fit node should have replaced it. |
+| Rules | `error_rules.cc` | For each error, its excuses and its wait. An error with no rule fails the seed. |
+
+| Error | Needs |
+| --- | --- |
+| `UNAVAILABLE` from the store, `CORRUPT` | A request of that node that failed or was garbled meanwhile, or of the leader for a write. `CORRUPT` must name the table or blob that was garbled. |
+| `UNAVAILABLE` for a timeout | Fetches, pauses, or a slow or failing store in the search for a newer checkpoint, that took the time |
+| `LAGGING`, `NOLEADER`, `UNKNOWN` | The node down, paused, cut off or catching up, or no fit leader. For a write, also slow uploads or lookups, or full ingest. |
+| `LAGGING` for a read between two writes | What a write would need for the error that it names, or a horizon that has passed it |
+| `OVERLOADED` | Enough undecided writes to fill the queue that it names, or the same as `UNKNOWN` |
+| `ERR` for an age | It falls before a takeover, and 3 s or more after a write whose confirmation was never logged. Or a leader that has found the clocks at odds, or left dates in doubt. The first is itself a failure, and the second no excuse, unless the errors of clocks add up to 0.5 s: drift, the freezes of nodes that have led, and a wall error of one of those or of two others. |
+| `FULL` | A store that lacked room in the last 30 s, or longer if the leader has had other trouble since |
+
+To add a fault, call `Stage::Note` as it begins, unless it acts through the store. To add an error, add
+its rule. A seed that fails lists the excuses that were in force.

@@ -97,3 +97,56 @@ All on a 32-core machine that was busy (load 60 to 90, except for the run with o
 | 256 nodes: seeds 1 to 4 before the last two fixes, and seed 3 after | No failure. Seed 3 takes 13 s of CPU. |
 | 16 nodes, 1,000 seeds | No failure. |
 | Under ASan and UBSan, 600 seeds | No failure. |
+
+## In detail, at commit dd5d5e05
+
+### What a seed draws
+
+| | Range |
+| --- | --- |
+| Cluster | 1 to 7 nodes, some that never lead; clocks that drift by up to 1% and are up to 2 hours off |
+| Settings | Lease, retention and checkpoint interval down to their least; queues, records, blocks, tables, blobs, pages and caches down to a few bytes; a fan-out down to 1; records compressed or not; so little memory that large reads take turns; in half of the seeds, the constants of flow control |
+| Clients | Every kind of op, conditions, pipelines, tokens resent on other nodes, keys that expire (in two seeds of five), large values, reads at every `when`, scans that move between nodes, pins, feeds that move between nodes and keep cursors, `HISTORY`, `DIGEST`, `CONFIG SET`, `CHECKPOINT`, `STEPDOWN` |
+| Processes | Kills, clean stops, pauses that outlast a token, freezes as long in which the monotonic clock stops (also of a whole panel, or all of it but one), clock steps, stalls and faults at pause points, a held record or root that lands amid an election |
+| Network | One-way and two-way partitions, broken links, delays of up to 2 s |
+| Store | Requests that fail, hang, land late, land twice, lose their reply or return a flipped bit; in two seeds of three, creates that replace any object any number of times; a record, start or root that gets and listings do not find; a stalled store, or one with less room than it uses; power cuts that drop unsynced objects and undo deletes |
+| Deputies, in one seed of five | 1 to 6, turned off and on by clients. A node is not expected to take over while faults keep it from every member of the last panel. |
+| Overload, in one seed of eight | Narrow links into or out of every node, offered about 2 to 5 times what they carry; writers that keep deepening their pipelines, and one at a fixed depth; a backlog of reads on a node whose fetches may hang |
+
+Seeds with an overload meet the same faults and the same checks as the rest. None
+is drawn with `--nodes`.
+
+With `--failing-minio`, a create is two requests, and always replaces an object of its name. Drives also go away in turn, so that no kind of request finds some objects.
+
+The RESP server, the real stores and the disk cache's files do not run in the simulator. Most nodes get a
+stand-in for the disk, and share it as real ones do.
+
+### What is checked
+
+Each commit also puts a key of its own. At the end, that key's version says whether and when the commit
+happened, whatever its client was told. Every answer is then judged against a plain multi-version map.
+
+| File in `sim/run/` | Promises |
+| --- | --- |
+| `check_writes.cc` | Acknowledged writes survive. Refused ones leave no trace. A token applies once. Each commit and refusal is right for the newest state, in real time and in its connection's order. |
+| `check_reads.cc` | Reads, pages, digests and histories are exact. `LATEST` is linearizable, and `RECENT` at most 5 s stale. A read by age is that old, and at most 5 s older. It leaves out a late write only while no client had seen it, unless the write's confirmation was never logged. No date or age shows a write that a `LATEST` read 0.5 s later lacked. A true date is refused, or gives a state that lacks nothing and is at most 10 ms too new. It may be off by a wall clock's error only if that is under 2 s, which the store's clock may not show. |
+| `check_horizon.cc` | The horizon passes no live pin, and nothing younger than the retention. |
+| `check_feed.cc` | A page of changes has exactly those that were committed, and an empty one is as fresh as `LATEST`. A cursor stays where it was put, and holds the horizon. |
+| `check_answers.cc` | Answers come within 4 s of their turn, not counting pauses, or a read's wait for memory. |
+| `check_errors.cc` | Every other error has an [excuse](simulation-excuses.md#excuses), and a fit successor takes over when asked. |
+| `check_collection.cc` | A checkpoint is collected under a node only after the leader has waited for it, or could not hear from it. |
+| `../cluster/machine.cc` | No node takes the store for emptied or rolled back. |
+| `stage.cc` | At most one node holds a lease, and no horizon moves back. |
+| `lasting_partition.cc` | While a partition lasts, a node that most reach leads within the promised time, and stays. Three runs in ten end with such partitions, some on a slow store. |
+| `check_takeover.cc` | If the leader and its deputies lose their disks, nobody leads until a takeover. If they reboot, somebody does once they are outwaited. No write is lost unless a takeover names it, even if every seat's disk is old or damaged. |
+| `recovery.cc` | Once faults stop, every node writes and reads, garbage and expired rows are deleted, space is given back, and the reserve shrinks. |
+
+One seed in 16 runs twice and must leave the same trace. With `--require-branches`, a sweep fails unless
+every branch that `REACHED` marks in the simulated code has been taken.
+
+### Planted bugs
+
+`PLANTED_BUG("name")` marks a fault that exists only in test builds, and only while
+`VARVE_PLANTED_BUG=name` is set. `scripts/planted_bugs.py` switches on each in turn, and tries the test
+that `scripts/catchers.txt` names, then its folder's unit tests, then the scenarios, then up to 3,000 seeds. It names the test or seed that caught
+it, which must pass without the bug. `--every-layer` goes on after the first catch.

@@ -85,3 +85,87 @@ Ignoring such a trip would be simpler, but on a narrow link every trip can look 
 
 **Not covered.** The ranges keep each value within what can work: a follower that probes less than once a second, for
 one, would not count as live. The rates that uploads ask for are drawn, but only the S3 back end acts on them.
+
+## In detail, at commit dd5d5e05
+
+### Source
+
+Each folder may use only those above it, and `make lint` checks that. Folders in one row do not use each other.
+
+| Folder in `src` | Holds | Start with |
+| --- | --- | --- |
+| `base` | Types, results, coroutines, the codec, test hooks | `task.h` |
+| `flow`, `heap`, `time/evidence` | The tuning, and the one way to measure a queue, limit a rate and time a hedge; the pages under the allocator; the timeline, the calendar and the clocks that a node has heard | `tuning.h`, `page_pool.h`, `timeline.h` |
+| `net`, `store` | The event loop, streams, TLS and peer links; the directory and S3 stores | `event_loop.h`, `store.h` |
+| `cache` | `memory`, `disk`, the caches of `peers`, and `copies` of whole tables, all made of `pieces` | `cache.h` |
+| `table` | Tables and blobs | `row.h` |
+| `layers` | Ingest, manifests, the View, and reads of it | `view.h`, `snapshot.h` |
+| `catalog` | The cluster's identity, and roots | `roots.h` |
+| `log` | Records, their writer and tailer, and the campaign that begins an epoch | `log_writer.h`, `campaign.h` |
+| `time` | Two entry points: a leader stamps a batch, and a read resolves a timestamp, date or age | `cluster_clock.h`, `read_point.h` |
+| `custody` | Noticing a store that was replaced or rolled back, the ledger of a cache directory, and a seat's copy of the log's tail | `owned_store.h` |
+| `migration` | Reading, closing and collecting the log of an earlier release | `migrate.h` |
+| `proposal`, `compaction` | A command on its way to the leader; the jobs that flush, compact and sweep, which backup uses too | `command.h`, `jobs.h` |
+| `sequencer` | Admission, judging, deleting expired rows, checkpointing, collection, `PURGE`, the reserve | `sequencer.h` |
+| `cluster/messages`, `cluster/replica` | What nodes say to each other; a node's copy of the data | `messages.h`, `replica.h` |
+| `cluster/forwarding` | Exactly-once delivery of commands to the leader, and when to send, hold or refuse them | `forwarder.h`, `write_gate.h` |
+| `cluster/context` | What a node keeps when its role changes | `context.h` |
+| `cluster/deputies` | Enlisting deputies, serving as one, and dismissing a panel | `deputies.h` |
+| `cluster/following`, `cluster/leading` | The two roles. Only the second uses `sequencer`. | `follower.h`, `leader.h` |
+| `cluster` | The node, which takes one role and then the other | `node.cc` |
+| `session` | One client's requests: the pipelines of its reads and its writes, and the guesses at which it has given up | `session.h`, `read_pipeline.h` |
+| `server`, `client` | RESP, commands and HTTP; the C++ client, and local clusters | `server.h`, `client.h` |
+| `admin`, `bench` | Import, export, backup, restore, clone and verify; the benchmark | `backup.h`, `harrowgate.h` |
+| `cli` | The subcommands, and a node's process | `main.cc`, `node_process.cc` |
+
+Beside `src` are the Python client in `clients`, the benchmarks' scripts in `bench`, and the
+tests in `tests`, `sim` and `model`. `tests/rig` starts nodes, MinIO, namespaces and wrong
+clocks for all the Python tests and benchmarks. Comments cite the rules by labels such as L5.
+
+### A write
+
+1. `WritePipeline`, on the receiving node, uploads any large values to a blob, and puts pointers in their place.
+   It looks up the keys that have conditions in its own View, and adds what it saw as *evidence*.
+2. `Forwarder` sends the write to the leader, once `WriteGate` lets it go.
+3. `Judge` overrides the evidence with whatever has been written since, which is all in the leader's
+   memory. If the evidence predates its checkpoint, the leader looks the keys up again itself. A write with a deadline first waits for a reading of the store's clock (W8), or of the deputies' (M1).
+4. `Sequencer` adds the verdict, a refusal too, to a batch, and creates the batch's record in the store,
+   compressed if it is large, will cross a network or has many readers. Sixteen may be in flight.
+   Unless they are full, records on S3 start 25 ms apart, or one at a time if a create is quicker.
+5. Once that record and all before it are durable, and [the gate has been found open](sealed-epochs.md#the-gate), the leader applies it and
+   [pushes](replication.md#relays) the same bytes to the followers. The receiving node finds the verdict there, and answers.
+
+### A read
+
+1. Every kind of read joins its connection's `ReadPipeline`. Once 16 have gathered, or the event loop's turn ends, the thread's `Gateway`
+   takes the node's View once, and each pipeline opens its reads in order: it tests the timestamp against that View alone.
+   `LATEST` also needs [a proof or a lease](fresh-reads.md#current-reads) to show that the View is current.
+2. The searches for all their keys go through memory in step. A read of up to 16 keys that ends there has allocated
+   nothing, and is answered in the same turn. Any other goes on as a task, from where its searches stopped.
+3. A read is charged to the node's `ReadBudget` before it allocates. If there is no room, it and those behind it drop their
+   Views and all that they have, and start again when there is.
+4. `Search` looks in the generations, newest first, and then in each of the checkpoint's runs, where a table's
+   hash index names the one block to read. Blocks come through the cache: memory,
+   the local disk, the disk of the peer that is the block's [home](shared-cache.md#the-shared-cache), and the store. Once
+   four nodes have disk caches, the leader is nobody's home, which keeps its link for the log.
+
+### A checkpoint
+
+1. At each checkpoint interval, or sooner when a generation reaches 256 MiB, the leader marks a cut
+   and moves the horizon.
+2. It flushes the sealed generations to tables, saves a manifest, and commits it with a record. Each
+   step of compaction commits a checkpoint in the same way. All of it keeps to
+   [one budget](one-budget.md#the-budget), which is no larger than the backlog needs.
+3. Nodes with disk caches [copy](shared-cache.md#copies) each table as soon as it is stored. Then each node picks
+   the checkpoint up and prunes. Followers spread a large pickup over up to 1 s, so that they do not all slow down at once.
+4. The leader writes a root, waits up to 10 s for nodes that report an older checkpoint in use, and
+   deletes what only older checkpoints needed.
+
+### A node's start
+
+1. It checks the store (O3), and waits if that is an S3 store that is down.
+2. It loads the checkpoint that the newest root names, and replays the log from its cut.
+3. It takes clients once it is within 1 s of the leader, so that they do not wait for the replay. A node that
+   gets no further takes them anyway, since it can still serve the past.
+4. It fills its disk cache while it serves.
+5. It follows until the leader has failed. It then tries to [take the lead](sealed-epochs.md#a-change-of-leader).

@@ -111,3 +111,30 @@ A cluster with the default deputies had a leader 32 s after a reboot of all thre
 
 Twenty-five variants that each lack one rule fail. Its first counterexample was its own: two candidates shared the count of old disks, so each could meet a different one.
 It leaves out liveness, dates, split batches, cuts and collection, which the simulator has.
+
+## In detail, at commit dd5d5e05
+
+### A change of leader
+
+A candidate needs the writes that only the panel has. It stores them before it begins its epoch, so every node finds them in the log.
+
+```
+leader      batch 7: all sync, OK    batch 8: all sync, OK    dies
+store       record with 7 ........... lands, or not
+candidate                            closes the gate ── a deputy stops, and gives 7 and 8 ── stores them ── start
+```
+
+| Of the leader and its deputies | Then |
+| --- | --- |
+| One process still runs, and can be reached | That is enough. It does not matter what disks the others come back with. |
+| All were killed, and **every** `--log-dir` is back at its address | Their tails are joined. One disk must be current and undamaged, and the others may be old, torn or damaged. |
+| The same, after all have rebooted or the directories were copied | The same, after 32 s |
+| Every `--log-dir` is back, but at new addresses | `varve takeover`, which loses nothing |
+| All were killed, and a `--log-dir` is empty or gone, or has a file cut short | No node leads, since the others may be old. See below. |
+| Every `--log-dir` is old or damaged, or a damaged one shows a later write than any can give | No node leads. Put a current one back, or see below. |
+
+Each record says how far all the seats had synced, which exposes an older copy of a disk. Writes are lost with no warning only if **all** the disks lose their last writes, and go back no further than the store's last record.
+A running node that had applied them then exits with `CORRUPT`.
+
+A node refuses to start on a `--log-dir` that another process is using, that another cluster has used, or that is in memory, in a container's own layer or on a network file system.
+The directory takes 8 MiB, and more in a stall of the store: each sync writes at least 4 KiB. A node whose disk fails or fills gives up its seat for a minute.

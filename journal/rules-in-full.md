@@ -1,13 +1,13 @@
-# Rules
+# The rules, with every clause
 
-Varve's promises rest on these. The code, the tests and the models cite them by label, and
-[Architecture](architecture.md#words) explains their words.
+[The protocol](../docs/protocol.md#the-rules) states each rule in one sentence. These are the full texts, with the exceptions
+and side conditions that the code and the models implement, as of commit dd5d5e05. The [words](#words) that they use follow them.
 
 | Store | |
 | --- | --- |
 | O1 | An object is seen only whole, and trusted only when durable. A node that finds a record or root by looking syncs it before acting on it. |
 | O2 | But for latches, bytes never change and names are never reused. Checksums cover the cluster and the name. |
-| O3 | A node refuses a store that fails its [trial](stores.md#the-trial), is on a mount that is not known to be safe, answers before it syncs, or would expire its objects. A leader repeats a small trial, and stops if that fails. |
+| O3 | A node refuses a store that fails its [trial](store-probe.md#the-trial), is on a mount that is not known to be safe, answers before it syncs, or would expire its objects. A leader repeats a small trial, and stops if that fails. |
 | O4 | A create succeeds, and a delete is sent, only if the store's id was read back after it was asked for. A process that finds the id gone or changed, or a record that it applied lost, stops for good. A writer finds each record again once a later one has landed, and keeps listing its log for a gap, which a checkpoint must soon cover. It deletes only names that it listed before that, and that it could have made. |
 | O5 | A node follows a leader only after finding in its own store a record that a leader wrote at its request, and only in the epoch that its own log has reached. It does not stand if the last place on record for the store is another. `init`, `restore`, each leader and each takeover record theirs. It does not start until it knows its own store's place. |
 | O6 | A miss proves absence only in a directory and on Amazon's S3. Elsewhere it causes no acknowledgement, fresh read, delete, exit or `CORRUPT`: the process reads a latch, or waits. A store that looks empty there is claimed only if MinIO reports no drive away. |
@@ -116,3 +116,39 @@ Varve's promises rest on these. The code, the tests and the models cite them by 
 | G3 | A backup holds a pin. A restore makes a new cluster id, records its origin, and writes its root last. It refuses the timestamps between its backup and its own start, which is the latest date that any witness gives. A backup store takes only the cluster that made its newest backup, or, on the operator's word, one restored from that. Saved changes apply only to a backup that had the same leader at its timestamp. The migration refuses the time that an earlier release's restore may have lost. |
 | G4 | Commits wait until the reserve could flush them. Nobody reads the reserve, so any node may delete from it. A candidate that finds no room also does what G1 allows. |
 | G5 | A clone writes a hold before it reads a root, and a collection lists the holds after its root is written. No answer rests on a hold: a clone writes its own root last, once it has every object. It has no row later than its instant, and is otherwise as a restored cluster. |
+
+## Words
+
+| Word | Meaning |
+| --- | --- |
+| Record, slot | One object of the log, and its number. A record holds a batch of verdicts, or several. |
+| Epoch, claim, start | One leader's reign, the object by which a candidate asks for its number, and the one that says where the epoch before ended |
+| Gate, look | An epoch's gate is open until the next number is claimed. A look asks the store whether it is. |
+| Latch, mark, round | A small object that is overwritten before something happens, the one that says how far the log may be confirmed, and a pair that choose the next start |
+| Anchor | A copy of a root that is named by its checkpoint |
+| Proof | Evidence that every write acknowledged before some moment is at or below some slot |
+| Deputy, panel, ledger | A follower that vouches in a look's place; the leader with its deputies; and the file that shows which of them have died |
+| Durable panel, seat, held batch | A panel whose members sync the log's tail; one member's place on it; and a batch that it has confirmed ahead of its record |
+| Timeline | The logged bounds on when each span of timestamps was made. It answers ages and retention, and bounds the dates of commits at which the clocks disagreed. |
+| Calendar | The logged date at which each commit took effect, by its leader's clock |
+| Standstill | Time in which nobody wrote the log |
+| Ingest, generation, cut | Recent rows in memory. The leader marks cuts in the log, and each starts a new generation on every node. |
+| Checkpoint, manifest | All rows up to a cut, as an LSM tree of tables, and the object that lists them |
+| Delta, chain | What one checkpoint changes in those lists, and the deltas that together give the lists of a large one |
+| Pickup, prune | A node adopts a newer checkpoint, and drops the generations that it covers |
+| View | A checkpoint, the generations after it, the horizon, the applied timestamp, and how fresh they are |
+| Horizon, pin | The oldest readable timestamp, and a client's hold on it |
+| Root | A small object that names the checkpoint to start from |
+| Milestone | One root in 256, which is never deleted |
+| Purge | A merge of one range of keys from all runs, to free dead rows. The command `PURGE` forces one, and follows their bytes to the end. |
+| Probe | A follower's report to the leader, ten times a second. The reply brings the cluster's clock. |
+| Relay | A follower that passes the leader's records on to others |
+| Table, blob | An object of sorted rows, and one of large values |
+| Gap | A range of keys that a node knows to be all absent between two timestamps |
+| Unit, home | 1 MiB of a table in a disk cache, and the node that fetches it from the store for all |
+| Range, owner | Where the tables outgrow a disk cache: about a hundredth of the keys, and the node of each zone that is the home of its tables |
+| Window, shedding | The bytes of commits that a node may have under way, and its early refusal of writes that would only wait |
+| Reserve | Filler in the store, which the leader deletes to keep going when the store is [full](full-store.md#a-full-store) |
+| Entry, term | A row that says which values another has in an index's fields, and the hash of those values |
+| Timer | A row that says when another expires. Timers sort by that time. |
+| Ticket | A timestamp in the name of a table or blob. Once it is closed, the object can gain no references. |
