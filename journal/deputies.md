@@ -56,7 +56,7 @@ commit was ever vouched for. The goal `COMMIT_BEHIND_CLOSED_GATE` was not reache
 ## The simulator
 
 Its checker holds that a fit node takes over within a lease or so. With deputies that is false by design, if the node reaches no member. We left the checker alone, and
-limited the faults instead: see [the simulation](../docs/simulation.md#what-a-seed-draws). So sweeps cover a panel that is unreachable only for 50 ms, or gone for good. One that is cut off
+limited the faults instead: see [the simulation](simulation.md#what-a-seed-draws). So sweeps cover a panel that is unreachable only for 50 ms, or gone for good. One that is cut off
 and still serving is covered by the model and by scenarios. Where every node has a seat, the faults are as in any other seed.
 
 Those limits are gone now. The checker works out from the records sent and the faults when a node reached no member of the last panel, and only then does not expect it to take over.

@@ -4,7 +4,7 @@
 
 Homes hashed a table's id and offset, so no client could aim at one. With a tenth of the tables on each disk, most reads went to a peer, and every node copied a share
 of every new table. At 40 million rows that took 0.44 of a core on each follower, and overloaded the main job ([where the time goes](where-the-time-goes.md#far-at-full-size)).
-`docs/owners.md` describes what replaced it. [Parts of a compaction](compaction-in-parts.md) builds on it.
+[The last section](#in-detail-at-commit-dd5d5e05) describes what replaced it. [Parts of a compaction](compaction-in-parts.md) builds on it.
 
 ## What each change gains
 

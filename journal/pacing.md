@@ -1,7 +1,7 @@
 # Pacing the leader's uploads
 
 Between machines, flushes and compactions sent tables at line rate. The log's creates and clients' replies
-waited behind them, and three times a leader lost the lead with no fault. `docs/compaction.md` has the rules
+waited behind them, and three times a leader lost the lead with no fault. [The budget](one-budget.md#the-budget) has the rules
 that came of this.
 
 ## The rig

@@ -38,7 +38,7 @@ No write failed in any of those runs. Ballots make the failovers quick, and hedg
 
 ## The design
 
-A follower stands only on a second opinion. [Replication](../docs/replication.md#a-change-of-leader) has the rule. The store's opinion, after a lease, is the old
+A follower stands only on a second opinion. [Sealed epochs](sealed-epochs.md#a-change-of-leader) has the rule. The store's opinion, after a lease, is the old
 way, and stays because one node must be enough to serve. The peers' opinion, a *ballot*, is new. It is Raft's pre-vote with three changes:
 
 - **The leader is asked too, and has a veto.** So a stall of the store, in which the leader stops replying to probes, deposes nobody. Nor does a pause of the

@@ -25,7 +25,7 @@ Its own checker caught all 19 records that had been tampered with. The machine's
 At ef8a91f3 there were only two silences, apparently of a killed node that was stuck on the test's frozen disk.
 
 The checker does not cover full, damaged or rolled back stores, power cuts, Amazon's S3, the tools, TLS, limits of memory and load, relays, the time of a failover, retention across outages, or several wrong clocks at once.
-[The audit](../docs/audit.md) covers some of those.
+[The audit](audit.md) covers some of those.
 
 ## The reviewers' cases
 

@@ -12,7 +12,7 @@ bytes grow by at most 25% from 16 nodes to 64, with write latency level.
 | --- | --- |
 | Direct, plain | `journal/patches/replication-plain-push.patch`, on commit e36e185. The store gets plain records too. |
 | Direct, compressed | `--fan-out 1000` |
-| A tree of relays, compressed | The default. [Replication](../docs/replication.md#relays) describes it. |
+| A tree of relays, compressed | The default. [Relays](#relays) describes it. |
 
 On separate 4-core machines, at commit 1c08235, with 25,000 writes a second. The tree ran twice at each
 size. These machines are noisy, and were saturated at this load.

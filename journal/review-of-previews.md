@@ -28,7 +28,7 @@ The estimate in `DBSIZE` counts staged keys. No read of rows showed one.
 
 | Check | Verdict |
 | --- | --- |
-| `SeatDrive::Damage` | **Less strict.** It no longer leaves a gap in entries that no later one shows all seats to have synced. The product now may need an operator there, even with one sound and current disk, and [the manual](../docs/durability.md#a-change-of-leader) says so. `SpoilEveryDisk` checks that such a loss is never silent. But it accepts any refusal, so no random run shows that a node leads when other seats can fill such a gap. It also takes 30% of the runs that lose a durable panel. |
+| `SeatDrive::Damage` | **Less strict.** It no longer leaves a gap in entries that no later one shows all seats to have synced. The product now may need an operator there, even with one sound and current disk, and [the entry on recovery](tail-recovery.md#a-change-of-leader) says so. `SpoilEveryDisk` checks that such a loss is never silent. But it accepts any refusal, so no random run shows that a node leads when other seats can fill such a gap. It also takes 30% of the runs that lose a durable panel. |
 | The audit's `_recovered` | **Less strict,** with a durable panel only. It allows `ERR`, and never a wrong answer, for dates in the last 0.25 s before every node was killed, plus any stall, up to 5 s. It does not ask whether there was a write. The manual names this limit. |
 | The audit's `_awaits_the_stores_clock` | **Less strict,** with a durable panel only. It allows a refusal of the dates that `durability store` could not serve either. |
 | `CopyWasOvertaken` | Stricter. A write no longer excuses itself. |

@@ -21,7 +21,7 @@ a stretched lease held up failovers for up to 18 s. A candidate copied up to 4 M
 | etcd as the log, or as the gate | In a trial on one disk its gets shared the tail of its writes (p99 16 to 31 ms), and stalled for 1 to 8 s when its own leader died |
 | Sealed epochs | Chosen. [The models](models.md) hold when any create may replace any object, any number of times. |
 
-[Replication](../docs/replication.md#a-change-of-leader) describes the design. Only an epoch's leader writes its records. A candidate closes that leader's
+[A change of leader](#a-change-of-leader) describes the design. Only an epoch's leader writes its records. A candidate closes that leader's
 *gate* by claiming the next number, and only then finds where the log ends. The leader looks at the gate after each record, so either
 it sees the claim, or the candidate sees the record. Lamport's splitter picks one winner for each number from plain reads and writes.
 

@@ -277,7 +277,7 @@ creates and 390 gets a second.
 At a fifth of the peak, over 42 s, the reads' p99 was 11 in the median second and 18 in the worst.
 
 **The next five minutes were much worse.** That run used `--avoid-leader`. Compaction worked much harder, and
-the tables grew to 14 GiB, about the most that [these disk caches keep whole](../docs/stores.md#the-shared-cache). What each
+the tables grew to 14 GiB, about the most that [these disk caches keep whole](shared-cache.md#the-shared-cache). What each
 follower took from its peers rose from 30 MB/s to 50 and then 80. The two slowest machines fell behind, with a read p99 of up
 to 6.6 s for spells, while the other thirteen mostly had 20 to 130 ms. Then the store's disk filled, and the run was
 abandoned. No answer was wrong. [Sizing](../docs/sizing.md) asks for 30 GiB of disk cache, which these machines lacked.
@@ -298,7 +298,7 @@ The first row is void, since the drivers were themselves 11 ms late. The other r
 **The bottleneck is the leader's link**, which carries every write, the log, and the leader's share of the
 reads. In runs at the peak, at commit a53f65b, keeping clients off the leader took its tunnel from
 75% busy to 35%. The p99 of `LATEST` fell from 82 or more to 41, and that of writes from 229 or more to 76.
-[`/readyz/follower`](../docs/operations.md#watching) routes clients that way. `--fan-out 4` gained nothing.
+[`/readyz/follower`](../docs/operations.md#monitoring) routes clients that way. `--fan-out 4` gained nothing.
 
 ### Scale
 
@@ -326,11 +326,11 @@ limit was the drivers and their links, with Varve at about one core a node or le
 lower bounds. They are far past the limit on waits.
 
 Killing and restarting a relay among 64 nodes cost the others no failure. Their longest wait in that run was
-0.27 s. [The simulator](../docs/simulation.md) runs 256 nodes.
+0.27 s. [The simulator](simulation.md) runs 256 nodes.
 
 ### Cold nodes
 
-The main job's nodes and data, with [the shared cache](../docs/stores.md#the-shared-cache), at commits 644a632 and ba3e1f6.
+The main job's nodes and data, with [the shared cache](shared-cache.md#the-shared-cache), at commits 644a632 and ba3e1f6.
 Times run from the nodes' start.
 
 | Starting with an empty disk | Ready after | Then | From the store |

@@ -2,7 +2,7 @@
 
 Each node used to fetch every table and value from the store by itself. So the store's load grew with
 the nodes, and sixteen cold ones kept it so busy that the log fell to 2 records a second
-([separate machines](separate-machines.md)). `docs/stores.md` describes what replaced that.
+([separate machines](separate-machines.md)). [The last section](#the-shared-cache) describes what replaced that.
 
 ## How it was measured
 

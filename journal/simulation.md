@@ -2,7 +2,7 @@
 
 The faults that matter need several rare things at once: a pause, a late create, a collection. Real
 processes meet a few hundred faults in half an hour. The simulator met 1.2 million in ten minutes.
-[docs/simulation.md](../docs/simulation.md) says how to run it.
+[The manual](../docs/testing.md#the-simulator) says how to run it.
 
 ## Choices
 

@@ -9,7 +9,7 @@ names sort first closed, the lead went back and forth every 1.5 s, and three sou
 
 The successor was the first complainer by name. A node that is cut off always complains, and nothing asked whether
 anybody could reach it. Now a complainer dials its peers and writes down who answered, and the leader chooses by those
-findings, and by who has lately had a turn. `docs/replication.md` has the rule.
+findings, and by who has lately had a turn. [The entry on failovers](../failover.md#a-leader-that-serves-too-few) has the rule.
 
 What was tried on the way:
 

@@ -14,7 +14,7 @@ The script runs `varve bench harrowgate` once for each figure. The first run loa
 others start new nodes on it. Each has 30 s of warm-up. **Each figure is from one run** at commit
 22c4296, unless it says otherwise. Waits are in ms. No answer was wrong in any run.
 
-At that commit, nodes had no [windows or shedding](../../docs/flow-control.md), which change what an overloaded run does.
+At that commit, nodes had no [windows or shedding](../overload.md#mechanisms), which change what an overloaded run does.
 
 At the peak, those changes cost no CPU that can be measured, but the worst second may be longer. These runs alternated,
 with `job --rows 10000000 --documents 25000 --length 0.3`. None was held, and no request failed.

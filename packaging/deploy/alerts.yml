@@ -22,7 +22,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Writes get FULL.
-          description: Free the store, or give it room. See docs/runbooks.md.
+          description: Free the store, or give it room. See docs/operations.md.
       - alert: VarveStoreRefusesKey
         expr: increase(varve_store_key_refusals[1m]) > 0
         labels: {severity: critical}

@@ -1,4 +1,4 @@
-# Three nodes in three zones, on one bucket. docs/deploying.md gives the steps.
+# Three nodes in three zones, on one bucket. docs/operations.md gives the steps.
 apiVersion: v1
 kind: ServiceAccount
 metadata:

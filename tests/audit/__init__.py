@@ -1,1 +1,1 @@
-"""A black-box audit of the promises in the user docs. See docs/audit.md."""
+"""A black-box audit of the promises in the user docs. See docs/testing.md."""
