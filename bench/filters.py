@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times filters through each interface, on three nodes on loopback, and checks every count.
 
-docs/filters.md has its results.
+journal/filters.md has its results.
 """
 
 import argparse

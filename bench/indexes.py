@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Times building an index, lookups, and writes with and without two indexes, on three nodes on
-loopback. It checks every lookup. docs/filters.md has its results.
+loopback. It checks every lookup. journal/indexes.md has its results.
 """
 
 import argparse

@@ -57,3 +57,18 @@ The targets were a p99 under 100 ms for ten feeds at the peak, and 250,000 chang
 Nearly all of a catch-up is the point reads, on one thread, and the clients do not ask for a page while they take the last.
 
 Unused, the feed costs 30 instructions for each row that a node applies, which is 1.4% of adding it to ingest (`layers_bench` under Callgrind), and 17 bytes.
+
+## What catching up costs
+
+| Changes | Are found by |
+| --- | --- |
+| Since the node's checkpoint | A list of ingest in commit order, which takes 17 bytes a row |
+| Older | One pass over the keys of the tables that hold rows of that time. It skips sections that have none, and lists the next few million changes for all the node's feeds with the same bounds. |
+
+Each value then costs a point read. A node's lists share 128 MiB beside its other budgets (`varve_change_list_bytes`), and go after 30 s unused.
+The first page from the tables waits for the whole pass, so it has no time limit. So stay at one node while you catch up.
+A request that is given up loses none of the pass. `varve_feed_table_rows` counts the rows examined.
+
+A feed that is behind by many times what a list holds pays a pass for each list. Once compaction has merged that time into the oldest tables, each pass reads all of those in its bounds.
+
+On a busy machine, with the tables in the page cache, one feed catches up at 145,000 to 180,000 of the main job's changes a second (`bench/change_feed.py`).

@@ -38,3 +38,36 @@ The parser's cases moved from end-to-end tests to `tests/admin`, where they need
 | A key of several columns | Joined by `/`. Escaping a `/` in a cell would make keys that nobody can type, and ignoring it could merge two rows, so it is an error, with `--key-separator` as the way out. |
 | pandas's unnamed first column | Skipped, with a note, while it holds whole numbers. Labels there may be data, so they stay an error. |
 | Another encoding | Named by the user and given to iconv. Nothing is detected, since most bytes are valid in several. |
+
+## The guesses that remain
+
+| In the file | What happens |
+| --- | --- |
+| A title or notes above the header | Skipped |
+| Rows of empty cells, and empty columns with no name | Skipped |
+| A first column with no name that holds whole numbers, as pandas writes | Skipped |
+| A last row of totals | You choose |
+| Blanks around a cell | Trimmed, except inside quotes |
+| A line break inside quotes | Kept, as LF. Between tabs or bars it is an error if two of the lines could be whole rows. |
+| Too few or too many cells, or an empty key | An error |
+| Two columns with one name, or data in a column with none | An error |
+| A quote that is never closed, or one inside an unquoted cell | An error. Write `"12"" pipe"`. |
+| A row that holds just the names of a header of several columns, in any order, as where files were joined | An error. Import each file by itself. |
+| Dashes that underline the header, as Markdown and `psql` print them | An error. Save the table as CSV. |
+| Any other row | Data, whatever its key. Remove subtotals, comments and footnotes that have all of a row's cells. |
+
+`import` stops and asks for `--header-line N` if it cannot tell the header from a title or a row:
+
+| When | Example, with `--key id` |
+| --- | --- |
+| The line just above the header has the same columns | `IN,India`, then `ID,Indonesia` |
+| A cell of the first row is exactly the key column's name, as `--key` or the header spells it | `Sorted by,id`, then `id,port` |
+| So is a cell in the next nine rows, in a row with no digit, if it is in another column or follows an empty row | `Sorted by,id`, `Date,5 May`, then `id,port` |
+| The header has one column, and a row has a delimiter outside quotes | `ID`, then `ref;port` |
+
+### A last row of totals
+
+If the file's last row has the label `Total`, `Totals` or `Grand total` in any case, or `Sum`, as its key or in its first filled cell, `import`
+stops there with exit code 2. The first three may have a remark, as in `Total (12 rows)` or `Total: all ports`.
+
+`--totals keep` stores that row, and `--totals skip` leaves it out. Neither changes any other row.

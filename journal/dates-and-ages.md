@@ -129,3 +129,15 @@ to a read at 11:58. That must lack the write in the first run, and have it in th
 The same holds for an age across a freeze of every clock, which matches a run with no freeze, and for a restore while all are slow. So the guarantees assume
 that the store's clock or most nodes' are right. If they are all set back later, that contradicts the steady clock, and all earlier dates are refused.
 `StoreClockAndDates.GoByTheClocksIfTheStoreIsAsWrongAsEveryNode` is the second run.
+
+## Every refusal of a date or an age
+
+Dates go by the leader's clock, which is checked against the other nodes' and the store's. If they all contradict it, the leader goes by the other nodes' within about 2.5 s,
+provided that a round trip to them can take under 5 ms. While the clocks disagree, a date is served only if each of them gives the same state. So keep them all synchronized, the store's too.
+
+The reply gives the timestamp that was read, which on a healthy cluster is the date itself. To read the same state again, or to page through it, use that timestamp.
+
+| A read by | Gets `ERR` if |
+| --- | --- |
+| Date | Its leader ended just after a write, without logging that the store had confirmed it, and the date lies between that write and the next leader's start. That is usual in a crash under writes, and never so in a handover. Or the clocks disagreed then by more than about 20 ms and a round trip, and a write lies within their difference of it. Writes under 0.5 s apart count as one. Or it is from before an upgrade from 0.3.0 or earlier. It also may within a freeze of the leader's machine or a leap of the clocks, or within 3 s of a leader's end on a store that lists objects' dates in whole seconds, as Amazon S3 does. If every clock is set back, all earlier dates do. |
+| Age | It falls over about 4 s into such a failover or outage. Sooner than that, it leaves those last writes out. Or it reaches back to before an upgrade from 0.3.0 or earlier, or across leaps of the clocks, or other time that cannot be measured, of about 5 s in all. Shorter ages work. Or it falls among stalls of the store that hundreds more have followed within the retention. |

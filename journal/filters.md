@@ -56,7 +56,7 @@ ends first frees a request. The requests are sent ahead on several connections, 
 
 ## Results
 
-docs/filters.md has the times, from four cores of a machine whose load was 70 to 130. One connection examined 1.5 to 1.8 million rows a second with `RANGE`.
+The last section has the times, from four cores of a machine whose load was 70 to 130. One connection examined 1.5 to 1.8 million rows a second with `RANGE`.
 Split twelve ways, ten million took 1.8, 2.8 and 2.8 s, and in a second trial 2.3 and 3.6 s. Splitting added no CPU: the nodes used 5.6 s in all, or 6.8 s when the
 machine was busiest, and the client under 0.2 s. So those times are set by the four cores. On a quiet machine of 32, with three fresh clusters:
 
@@ -79,3 +79,19 @@ Two connections kept 32 filtered pages each in a pipeline, while eight others re
 The simulator makes some values JSON and some scans filtered, and compares each page with its model's rows, filtered by nlohmann. With small rows made to pass the
 large ones that wait, 2 of 299 seeds failed. The fuzzer compares
 whole values with sliced ones and with nlohmann. The two parsers were found to differ only on exponents of ten digits, which the manual now sets aside.
+
+## Times through each interface
+
+A node examines a row of 260 bytes in about 0.6 µs of CPU. On a quiet virtual machine of 32 cores, with three nodes, ten million took 5.6 to 7.4 s on one connection,
+1.8 to 2.1 s with `parallel=6`, and 1.2 s with `parallel=12`.
+
+The table has the best and worst of three runs of `bench/filters.py`, in which one row in a thousand matches. Three nodes and the client shared four cores of a busy virtual machine.
+
+| | 100 rows of 260 bytes | 10 million | 10,000 of 20 KB | 2 of 60 MiB |
+| --- | --- | --- | --- | --- |
+| `RANGE` | 0.7 to 1.6 ms | 5.6 to 6.8 s | 44 to 133 ms | 0.20 to 0.25 s |
+| `varve scan` | 32 to 47 ms | 5.6 to 5.8 s | 69 to 166 ms | 0.38 to 0.60 s |
+| `varve export` | 35 to 47 ms | 5.6 to 8.3 s | 74 to 95 ms | 0.43 to 0.50 s |
+| Python, with its pin | 14 to 15 ms | 6.0 to 9.7 s | 52 to 74 ms | 0.23 to 0.28 s |
+| Python, `parallel=12` | 12 to 24 ms | 1.8 to 2.8 s | 79 to 95 ms | 0.22 to 0.24 s |
+| Python, parsing every row itself | 7 to 16 ms | 46 to 47 s | 0.40 to 0.48 s | 0.56 to 0.59 s |

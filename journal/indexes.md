@@ -82,3 +82,16 @@ The buckets and the second thread were not timed apart. With no index, applying 
 Half of the simulator's seeds create and drop indexes, and their lookups are checked against its model as any filtered scan is. At the end every index must get built, hold few dead entries, and leave none once dropped.
 Of 150 seeds, the planted bugs failed 19 (numbers hashed as spelled), 4 (the newest rows skipped), 3 (a flush that ignores a build), and 2 (a read from before it was ready). Entries that are never ended failed 24 of 118.
 With the first workload, which made one lookup at a time, the first four failed 0, 0, 1 and 1.
+
+## Times on a quiet machine
+
+With an index, `bench/indexes.py` gave these in three runs on the quiet machine, with three nodes on a directory that fitted in the page cache. Rows have 600 bytes, and a lookup finds 50.
+
+| | 2 million rows | 40 million |
+| --- | --- | --- |
+| Building it | 1.7 to 1.9 s | 32 to 35 s |
+| `RANGE` from Python, median | 0.9 to 1.1 ms | 1.1 to 1.5 ms |
+| The same, p99 | 1.4 to 3.9 ms | 3.0 to 3.2 ms |
+| `varve scan`, median | 26 to 33 ms | 24 to 27 ms |
+
+With two indexes on 2 million rows, overwrites that each changed both fields kept 67% and 74% of their rate, in two runs.

@@ -93,3 +93,49 @@ These refusals stay, though the client may only have closed its half. In each, a
 | After 0.5 s without a reply, even on a healthy store that is as slow | `test_a_busy_connection_that_closes_after_a_long_wait_has_given_up` |
 | After 0.1 s of quiet, with a `DIGEST` in the pipeline | `test_no_write_starts_after_its_client_has_given_up_with_a_goodbye` |
 | With the first input after a pause, while a resend could still come | `test_a_close_after_a_cut_that_a_pause_hid_is_giving_up` |
+
+## Every sign that a client has given up
+
+A plain Redis write does not say when it was sent. So a node looks for signs that a client has given up. On any of these, the
+connection's writes that have not yet left for the leader get `LAGGING`:
+
+| Sign | Detail |
+| --- | --- |
+| The node was paused or frozen for over 5 s, or the connection waited that long to be accepted | This covers the writes that were waiting, and the `EXEC` of a `MULTI` that was. If 16 KiB were waiting, it also covers what follows until input has stopped for 0.25 s, up to 8 MiB. |
+| Requests have waited in the node for 40 s | Plain Redis writes are refused only if no request has started in that time. |
+| The client's machine has answered no packet for 6 s | The client gets the replies that it was owed, and then the connection closes. After `WATCH` or `MULTI`, the close waits up to 60 s for the `EXEC`, which is refused. A node that is paused for 9 s of the cut resets the connection. |
+| The client reset the connection | Its writes are dropped. |
+| The client closed the connection or its own half, or said TLS's goodbye, at one of the moments below | A `DIGEST` stops too. |
+
+| A close counts as giving up if it comes | Detail |
+| --- | --- |
+| After the client has waited 0.5 s for a reply | This holds on a healthy store that is as slow, too, which looks the same as a leader that has just stopped. |
+| After 0.1 s with no traffic, and the node has just been paused or later meets a fault | Such faults are a pause of 1 s, a new leader or link to it, and a reply that takes 2 s. A `DIGEST` counts as one. |
+| During a pause of over 1 s, or within 1 s after it | New input cuts that second to 0.25 s. |
+| Behind the first input after a cut of 1.5 s that the node saw, within 12 s | `varve_client_cuts` counts these cuts. |
+| Behind the first input after a pause of 2.5 s, which may have hidden a cut | If the client's machine answers, this ends after the pause's length plus 1 to 5 s, and 12 s at most. |
+| Behind 16 KiB of input that waited through a pause of over 0.5 s | |
+
+In the last three cases, writes wait until input has stopped for 0.25 s, or has gone on for 1 s, to see whether a close follows. If it is
+still coming then, any close within 12 s counts. In all other cases, a client that closes its half and waits is served.
+After a close that follows 0.1 s with no traffic, writes that are uploading or looking up a key get `LAGGING`, and those that are queued for a busy leader get `OVERLOADED`. Later ones wait until the client's machine
+has acknowledged the earlier replies.
+
+These signs miss a write that:
+
+- had already left for the leader, which judges it within 2.9 s of its turn, and 0.5 s more for each MiB of values;
+- was held up in a proxy;
+- was held up by a cut of under 2.5 s, or under 6 s if its client does not close. A pause of the node makes these 5 s and 9 s,
+  and replies that the client has left unread can make them minutes;
+- is in a pipeline that takes over 1 s, or 8 MiB, to arrive after a cut or a pause;
+- came from a client that closed within 0.1 s, or within 0.5 s on a busy connection or behind a proxy.
+
+Without a deadline, a token's 210 s cover these stages of a copy's way, but no proxy:
+
+| Stage | At most |
+| --- | --- |
+| The client sends copies, counting from the first | 60 s |
+| The last copy reaches the node's machine, or the client resets its connection | 45 s |
+| The connection waits at the port | 13.5 s |
+| The copy waits for its turn, with pauses of the node that are too short to refuse it | 52 s |
+| Its upload, a change of leader and the leader's queue | 40 s |

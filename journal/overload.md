@@ -301,3 +301,35 @@ Their constants are in `src/flow`, and the simulator varies them.
 | Withheld pushes, on the leader | A follower whose link has been full for 100 ms, while most are not, is pushed no new records, so its probes' replies have no long queue ahead. It reads the store. Whenever its link is clear it is sent a piece of what it still lacks, from 128 KiB and doubling, until it has everything. A follower that has just connected catches up in the same way. |
 | Shedding | When waits stay long and do not shrink, refuses the writes that deepen a connection's pipeline. A connection that waits for its answers is slowed instead. |
 | The leader's throttle | [Slows and then holds](compaction.md#heavy-writes) writers that outrun the checkpoints |
+
+## What a writer sees, in full
+
+When the cluster is offered more writes than it can commit, it keeps committing what it can. Each node sends
+the leader only as many as are judged within about 100 ms, and the rest wait in the node. A distant store does
+not count as a delay. A follower also has no more on its way than its link to the leader, and the pushes
+coming back, carried in the last 300 ms, plus 64 KiB. So a narrow link does not fill with writes. The leader's
+own clients may always send as much as the average follower does.
+
+| Request | While waits grow |
+| --- | --- |
+| Reads, pins and other administration | Do not wait behind the writes in the node |
+| Writes from a connection that waits for its answers, at any fixed depth of pipeline | Are slowed |
+| Writes from a connection that has had 256 unanswered within 100 ms, as `redis-cli --pipe` does | Are slowed, until it next has none unanswered |
+| Writes that make a connection's pipeline deeper, when its oldest write is already 100 ms old | Get `OVERLOADED` after 100 ms, once the node sheds |
+| A write that is still unsent after 2.9 s, or that the leader reaches later than that | Gets `OVERLOADED` |
+| The unsent one, if the leader changed or the link broke meanwhile and no verdict has come since, or its node has not been current with a leader for 1.5 s | Gets `NOLEADER` instead, within 3.6 s |
+| A write that was sent, and has no verdict after 3.5 s | Gets `UNKNOWN` |
+
+A node starts to shed when writes have been queueing longer than 300 ms for 4 s, or their wait reaches 2 s,
+and it is not shrinking. The length of a recent failover or stall is added to the 300 ms and the 2 s, so its
+backlog is served. It stops as soon as writes no longer wait. `varve_shed_writes` counts these refusals.
+
+Whether or not it sheds, a node keeps back a write that has too little of its 2.9 s left to reach the leader, if it
+has a younger one to send. That write is refused when its time is up, unless the waits end first and no later
+write of its connection has been sent. Too little is the usual time to be judged,
+up to 0.3 s. For 1 s after any write was late or kept back, it is twice that time, up to 1 s.
+
+Reads and pins still share the link with the writes that were sent. On a full link they can take about a second.
+When a new leader takes over a flood, and its link or a follower's is narrow, they can take 2 to 3 s. A follower
+whose probes are 0.75 s late stays current by reading the log from the store. A follower whose
+own link is too narrow for the others' writes reads them from the store, and slows nobody, while most links are not full.

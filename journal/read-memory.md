@@ -115,3 +115,55 @@ the old build differed by 49.
 The lookups of writes with up to eight conditions were bounded only by a connection's 4,096 writes in flight.
 100 connections with 4,000 each, on a store 20 ms away, peaked at 154 MiB before and 224 after. They and the leader's
 own were [charged later](bugs/lookups-not-counted.md).
+
+## The limits on clients' memory, in full
+
+| What | Limit | Past it |
+| --- | --- | --- |
+| A key | 1 to 4,096 bytes | `ERR` |
+| A commit | 10,000 ops, and 64 MiB of values | `ERR` |
+| A token | 1 to 64 bytes | `ERR` |
+| `LIMIT` | 1 to 100,000. The default is 1,000 for `RANGE`. | `ERR` |
+| The values that one read returns | 256 MiB | `ERR` |
+| The uncached keys of one read | What it can fetch in its time, 64 at once: about 7,000 from a store 30 ms away | `UNAVAILABLE` |
+| Pins | 1,024 of them, each for 1 s to 24 h at a time | `OVERLOADED` for the count, `ERR` for the time |
+| A value, or any other argument | 64 MiB | `ERR` as soon as its length arrives. The rest of the request is thrown away. |
+| A request | 131,072 arguments, and 128 MiB | The same |
+| An inline command | 64 KiB | `ERR`, and the connection closes |
+| A request before logging in | 10 arguments, of 4 KiB each and 8 KiB in all | The same |
+| Time to log in, if there is a password | 10 s | The connection closes |
+| Connections | `--max-connections`, 30,000 by default | `ERR`, and the connection closes. Over TLS, 32 clients at a time are told. |
+| TLS handshakes waiting on one thread | 0.1 s of them | The newest go first, in half of the thread's time. A client that closes meanwhile costs none. |
+| A TLS hello; a request to the HTTP port | One record of 16 KiB; 16 KiB | The connection closes; status 400 |
+| A connection's requests in flight | 4,096 writes, 1,024 reads and one more for each write, or 16 MiB | Its next request waits |
+| A connection's unread replies | 256 KiB, and then those of the reads under way: one of any size, and 6 MiB of others | Its next request waits |
+| Requests waiting behind unread replies | A quarter of `--client-buffers` | The node stops reading. After 10 s with no progress, waiting and further requests get `OVERLOADED`, until the client reads. |
+
+All of a node's connections share `--client-buffers` (1 GiB by default) for requests, queued commands
+and unread replies:
+
+| Share in use | Effect |
+| --- | --- |
+| Over half | A connection's requests stop overlapping, and nothing is read ahead. One that holds over 64 KiB, and makes no progress for 10 s, is closed. |
+| Up to three quarters | A request of over 64 KiB that would pass this mark gets `OVERLOADED`. Past the mark, so does a `WATCH` or a queued command that would take its transaction over 64 KiB. The connection stays open. |
+| Over all of it | The connections that hold the most, to within a factor of two, are closed. |
+
+Reads under way share the last quarter. A read is charged before it allocates, at once or twice its reply.
+If there is no room it waits, in order of arrival, and its turn and its 4 s begin when the wait ends. While
+over half of the buffers are in use, a reply keeps its read's room until the client has taken it. A
+read that cannot fit beside such replies lets later ones that do fit go first. It does not then wait for
+their replies, so they never starve it. Only a connection's first read waits. Those behind it use up to 10 MiB of
+room that nobody is waiting for, and otherwise start later.
+
+| A read that needs | Waits for |
+| --- | --- |
+| Up to 64 KiB | Nothing |
+| Up to 1 MiB | Reads of that size, which share a sixteenth of the buffers |
+| More | The other large reads, which share three sixteenths. One that needs more than that runs alone, and gets `OVERLOADED` if its reply would pass the three quarters above. |
+
+A read gets `OVERLOADED` if it has no room 40 s after it began to wait, or after 3 s if it is part of a write.
+A page that has waited 2 s has at most 256 rows, so that the line soon ends. `CLIENT LIST` counts as a read of about 512 bytes for each connection.
+
+The lookups of conditional writes are charged like a connection's reads, and its next request waits while one has no room. A leader has 64 MiB
+more for those that are left to it, and refuses further ones with `OVERLOADED`. Beside its budgets, a node holds the
+checkpoint's lists (about 12 MB for 3 TB), and up to 32 MiB of answers for each peer that reads from its disk.

@@ -119,3 +119,22 @@ short scans for each 4,096.
 
 The planted bugs `gap_never_ends` and `gap_used_before_it_began` each fail three unit tests, and the
 simulator caught them at seeds 4 and 13.
+
+## What a page costs
+
+A deleted row stays for the retention, but a queue can still be read from its head. Each node remembers
+up to 1,024 *gaps*: ranges in which no key is present. It looks for them in the background as it applies
+deletes and when it starts, and every scan adds those that it crosses. This holds for `RANGE` in either
+direction, `SCAN` and `DIGEST`.
+
+| A page lies behind | It costs |
+| --- | --- |
+| Many versions of one key | A seek |
+| Rows that are newer than its timestamp | A seek, and up to about 1,000 steps for each row that it returns |
+| 4,096 or more deleted keys in a row | A seek in each layer. Deletes from the last few milliseconds may cost a step each. |
+| Deletes in no order that ended moments ago, or any on a node that has just started | A step each, until the node has crossed them once |
+| Fewer deletes; those in tables from release 0.1.0; those up to a timestamp in the middle of a bulk delete | The same, but it takes a client's scan to cross them |
+| Fewer than 512 deleted rows between two that are present | A step each |
+
+A step takes 0.1 to 0.2 µs in memory. `varve_scan_passed_rows` counts them. To find a gap, every node reads
+the keys under it once.

@@ -87,3 +87,98 @@ Exit code 2 also covered a store that is not mounted yet and an address that is 
 not restarting on it would have left nodes down after a slow boot. `serve` now gives 1 for those. In
 the VM, the service came up by itself after a late mount and after a late address. A mistyped store
 path or wrong S3 credentials still loop, with the reason in the journal.
+
+## Fine points of the tools and the client
+
+### Exports
+
+`export FILE` writes `FILE.partial`, and renames it when it is whole and synced. A failed export
+leaves an earlier `FILE` as it was, and a second export to the same `FILE` is refused while the first
+runs. The new file gets the earlier one's mode, and its owner and group where that is allowed. A
+symbolic link stands for its target. Devices, pipes and `/dev/stdout` are written in place.
+
+JSON Lines get their last `}` only when the export is whole, so `import` and other readers of JSON
+refuse the output of one that failed or was killed. For the same reason, a few rows in a file behind `>` have a space after their `{`.
+
+A later stage, such as a broken `ssh`, can cut at the end of a line. So the first of several rows has a space before its `}`, and the last has two. If `import` gets the first
+without the last, it imports the rows and exits with 2, unless you give `--partial`. An export that is killed before its first row has written nothing, like one of no rows. So an empty file or pipe takes `--partial` too.
+
+### CSV output
+
+The first column is `key`, or `_key` if a field has that name. Each field of the JSON objects gets a column, with a dotted name if it is nested. Any other value goes whole in the column `value`,
+as does an object that names a column twice. The rows are read twice, first to find the columns, of which there may be 16,384.
+
+- Arrays stay JSON, and numbers keep their spelling. `null` and a missing field are both empty.
+- A cell that starts with `=`, `+`, `-` or `@` gets a `'` before it, so that no spreadsheet runs it. A negative number does not.
+- A cell with binary data is escaped as by `scan`. The file is UTF-8, with a byte-order mark unless the rows are all ASCII.
+
+So CSV is no exact copy, and has no expiries. Use JSON Lines to move rows between clusters.
+
+### The tools under faults
+
+| When | The command |
+| --- | --- |
+| Nodes join | Learns of them, by asking one node every 2 s. It forgets none. |
+| A node fails, is silent for 6 s, or has no room for another client | Asks all nodes at once, and moves to one that answers and does not lag |
+| A node is silent over a read, but answers on another connection | Waits up to 128 s more, as the node may be fetching large values |
+| The link is narrow | Waits for as long as bytes move |
+| A node has no room for a page | Asks for half as many rows |
+| A request has failed for 30 s | Exits with 1. Time for which the command was suspended counts as 9 s at most. |
+| Another cluster answers where it sends a request | Stops, and says so |
+
+### Python's connections
+
+`connect` tries each address once, in order, and raises `UnreachableError` if none answers. It learns
+the other nodes with `NODES`, and asks again every 30 s and after each move. Apart from what `route` does, the client stays with
+one node until that node fails, so give different clients different first addresses to spread the
+load. After a failure it shares what is left of `patience` among the nodes that it has yet to try. It forgets a
+node that a leader's list has left out for 10 minutes.
+
+A client belongs to the cluster that it first reached, and checks each new connection. It passes over a node of
+any other, and raises `UnreachableError` if only such nodes answer. A restored cluster is another cluster, so connect
+to it anew.
+
+Threads and signal handlers may share a client, and a forked child may go on using it, its snapshots and its scans. Each request in
+progress has its own connection. `RECENT` never goes back before what the client has written or read, on any of
+them. After an `execute`, whose reply has no timestamp, the next `RECENT` read first asks for `NOW`.
+
+### Snapshots
+
+`db.snapshot(at, pin_seconds=60)` pins a timestamp, and a thread renews the pin until the snapshot is
+closed. If the process dies, the pin expires within `pin_seconds`. The thread leaves a silent node within 10 s, whatever `timeout` is. It replaces a pin that has lapsed, but not one that an operator has removed. With no pin, a read either
+gives the right state or raises `TooOldError`. That thread reports a lost pin, and unexpected errors, to the logger `varve`. A forked child that uses a snapshot renews its pin too. The pin
+is removed once the parent and every child have closed the snapshot or ended, if one that has closed it still runs. It expires 60 s after a close if none of the others uses it,
+and a child that comes later still pins the timestamp again, if that is above the horizon.
+
+A snapshot has `ts`, `get`, `get_many` and `scan`. `scan` takes `prefix`, `from_` or `after`, `to` or
+`before`, `reverse`, `keys_only` (every value is then `b""`), `page_rows`, and `where`, `fields` and `parallel`. It asks for each page while
+you take the rows of the one before, and holds those two. Pages double from 1,000 rows up to `page_rows`, which is
+16,000 by default, or 100,000 rows, or 4 MiB. If its node dies, it goes on at another, with no row skipped or repeated.
+
+### Python's writes
+
+When one copy gets no verdict and a later copy is refused, the first may still be on its way. If the
+refusal is `CONFLICT` or `TOOOLD`, the client then spends the token on a commit that writes nothing.
+Either that commits, and no copy ever can, or the token is taken, and the write succeeded. A token
+that you gave is never spent in this way, so you get `UnknownOutcomeError` instead.
+
+A copy's deadline is `timeout` after its last 16 KiB begin to leave, plus 0.625 s for each whole MiB, but at least 1 s and at most 45. The client counts it from
+a node's newest timestamp, so your machine's date does not matter. It raises `UnknownOutcomeError` only 3 s after the last deadline.
+A `LATEST` read in any process then settles the write, or gets `LAGGING` while it is stuck on its way to the store. Ctrl-C, or any exception from a signal handler,
+waits in the same way, for up to 9 s by default, or 48 s for the largest write. If a handler raises a `VarveError` during a write, you get `UnknownOutcomeError`, with that as its cause. After a second interrupt, or if the process dies, the write can still commit until then.
+
+The exception is a leader that was frozen with its clocks, together with all its deputies: after the thaw it can still accept the write. So the client also asks the nodes, for up to 3 s,
+whether the cluster has reached the last deadline.
+
+| On `UnknownOutcomeError` | Meaning |
+| --- | --- |
+| `settled` | True if it has. Any `LATEST` read then shows for good whether the write committed. |
+| `deadline` | That timestamp, or `None` if no copy had one. Hand it to another process: a read at or after it always settles the write. |
+
+After an error that is not `settled`, the same client's changes, and its reads other than at a timestamp, first wait for the cluster to reach the deadline. After `patience` they raise `LaggingError`.
+
+`pin`, `repin`, `unpin`, `pins`, `checkpoint`, `purge`, `step_down`, `nodes`, `info`, `config_get` and
+`config_set` are the commands of those names. Those that change a pin, a setting or the leader carry a deadline, as writes do, so they raise
+`UnknownOutcomeError` only once no copy can land. `step_down` and `config_set` stop at the first copy that gets no verdict. After such a copy, `pin` and `repin`
+keep renewing until its deadline has passed, which takes up to 3 s more than `timeout`. A snapshot's own pin has no deadline, since a late copy
+can only keep history for another `pin_seconds`.

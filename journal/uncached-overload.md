@@ -75,3 +75,19 @@ it took 1.8 gets with no disk cache, and 0.85 with one. At 3 TB the pointers out
 One node, a million rows, even reads, a 20 ms store and a 30 MiB disk cache, for one run of 3 s on a busy machine. A tenth of the reads hit the disk. But the
 node fetched 18 KB for each get, against 1.7 KB with no disk cache, and was no quicker. **What breaks first is the store's bandwidth:** a unit that misses twice in a
 short while is fetched whole, and with even reads any unit soon does. A cure would fill a unit only if it is hotter than the one that it evicts. It was not built.
+
+## What a reader sees, in full
+
+When reads need more from the store than it can send, the node keeps the store busy and its own line of gets short. While
+that line is over 0.1 to 0.4 s long, a connection starts no read ahead of its first. Those with fewer under way get in first.
+
+| Once the line has stood for 2 s, a read that needs more than memory, from | |
+| --- | --- |
+| A connection that keeps to the depth which it reached within 100 ms, or that sent 1,024 reads in that time | Is slowed |
+| A connection that has gone deeper while it waited | Gets `UNAVAILABLE` at once, if it cannot start |
+| A connection that sends one read at a time | The same, if the line is over 0.4 s long |
+| A scan with `LIMIT` 1,000 or more | Is slowed |
+
+A page of large values ends with those that the store has sent in about 1.5 s. Each connection's first read joins the line, so reads
+time out once more connections wait than the store can serve in 2.5 s.
+A refused read is not looked for in the disk cache either. Refusals stop as soon as the line is gone.
