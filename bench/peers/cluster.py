@@ -1,5 +1,6 @@
 """What the three nodes of any system have in common: cores, ports, files and processes."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -74,6 +75,7 @@ class Cluster:
         self._reserved = Ports()
         self.ports = [self._reserved.take() for _ in NODES]
         self._processes: list[Process] = []
+        self.helpers = contextlib.ExitStack()  # What runs beside the nodes, and stops after them.
 
     def start(self) -> None:
         raise NotImplementedError
@@ -86,6 +88,7 @@ class Cluster:
             process = self._processes.pop()
             os.killpg(process.pid, signal.SIGKILL)
             process.wait()
+        self.helpers.close()
 
     def home(self, node: int) -> Path:
         (home := self.directory / f"node{node}").mkdir(exist_ok=True)

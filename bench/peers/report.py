@@ -1,16 +1,16 @@
 """Tables and verdicts from the runs of any number of invocations."""
 
+import itertools
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import asdict, dataclass
 
 from generator import Figures
-from systems import SYSTEMS
+from systems import OURS, PEERS, SYSTEMS
 from workloads import WORKLOADS
 
-ON_DISK = ("kvrocks", "postgresql", "mongodb", "etcd")
-PEERS = ("valkey", *ON_DISK)
+ITSELF = "itself"
 
 
 @dataclass(frozen=True)
@@ -37,24 +37,18 @@ class Target:
     rival_workloads: tuple[str, ...] = ()
 
 
-def point_read_targets(workload: str) -> list[Target]:
-    either = ("recent", "past")
-    return [
-        Target(workload, "2x the best peer on disk", 2, ON_DISK, either),
-        Target(workload, "ahead of Valkey", 1, ("valkey",), either),
-        Target(workload, "80% of the ceiling", 0.8, ("ceiling",), either),
-    ]
-
-
+# Where a peer cannot do as Varve does, its reads of any staleness are the rival.
+STALE_RIVALS = {"mixed-latest": ("mixed",), "past": ("recent",), "latest": ("recent",)}
+PEER_NAMES = tuple(peer.name for peer in PEERS)
 TARGETS = [
-    Target("mixed", "2x the best peer", 2, PEERS),
-    *point_read_targets("recent"),
-    *point_read_targets("past"),
-    Target("latest", "80% of RECENT", 0.8, ("varve",), ("recent",)),
-    Target("pipelined", "2x the best peer", 2, PEERS),
-    Target("writes", "2x the best peer", 2, PEERS),
+    *(
+        Target(name, "2x the best peer", 2, PEER_NAMES, STALE_RIVALS.get(name, ()))
+        for name in WORKLOADS
+    ),
+    Target("recent", "80% of the ceiling", 0.8, ("ceiling",)),
+    Target("past", "80% of the ceiling", 0.8, ("ceiling",), ("recent",)),
+    Target("latest", "80% of RECENT", 0.8, (ITSELF,), ("recent",)),
     Target("writes-pipelined", "250,000 a second", 250_000),
-    Target("scan", "2x the best peer", 2, PEERS),
     Target("scan", "the pace of 10 million rows in 6 s", 10e6 / 6),
     Target("scan-keys", "the pace of 10 million rows in 2 s", 10e6 / 2),
 ]
@@ -62,6 +56,7 @@ TARGETS = [
 
 @dataclass(frozen=True)
 class Verdict:
+    system: str
     workload: str
     target: str
     rival: str | None
@@ -87,13 +82,13 @@ def best_cells(runs: list[Figures]) -> Cells:
 
 
 def judge(cells: Cells) -> Iterator[Verdict]:
-    for target in TARGETS:
-        ours = cells.get(("varve", target.workload))
+    for varve, target in itertools.product(OURS, TARGETS):
+        ours = cells.get((varve.name, target.workload))
         rivals = [
             cell
             for (system, workload), cell in cells.items()
-            if system in target.rivals and workload in (target.workload, *target.rival_workloads)
-            if cell is not ours
+            if (ITSELF if system == varve.name else system) in target.rivals
+            if workload in (target.workload, *target.rival_workloads) and cell is not ours
         ]
         if not ours or (target.rivals and not rivals):
             continue
@@ -101,7 +96,9 @@ def judge(cells: Cells) -> Iterator[Verdict]:
         needed = target.factor * (best.median if best else 1)
         rival = best.system if best else None
         met = ours.median >= needed
-        yield Verdict(target.workload, target.title, rival, needed, ours.median, ours.worst, met)
+        yield Verdict(
+            varve.name, target.workload, target.title, rival, needed, ours.median, ours.worst, met
+        )
 
 
 def short(rate: float) -> str:
@@ -133,6 +130,7 @@ def as_markdown(runs: list[Figures]) -> str:
             conditions.append([workload.title, *shown])
     verdicts = [
         [
+            v.system,
             WORKLOADS[v.workload].title,
             v.target + (f" ({v.rival})" if v.rival and "best" in v.target else ""),
             short(v.needed),
@@ -145,7 +143,7 @@ def as_markdown(runs: list[Figures]) -> str:
     return "\n".join(
         [
             table([f"A second: median (worst) of {fewest}", *systems], rates),
-            table(["Workload", "Target", "Needs", "Varve has", "Verdict"], verdicts),
+            table(["System", "Workload", "Target", "Needs", "Varve has", "Verdict"], verdicts),
             table(["Connections, busiest generator thread", *systems], conditions),
         ]
     )

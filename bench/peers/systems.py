@@ -8,10 +8,10 @@ from typing import Any
 
 import pymongo
 import redis
-from rig.nodes import serve_command
+from rig.blob_server import STORE, blob_server
 from rig.ports import PEER_OFFSET
 
-from cluster import BUILD, CORES_PER_NODE, HOST, NODES, Cluster, wait_until
+from cluster import BUILD, CORES_PER_NODE, HOST, NODES, Cluster, on_cores, wait_until
 
 CACHE_GIB = 4
 
@@ -27,22 +27,26 @@ def ask(port: int, *words: str) -> Any:
 
 
 class Varve(Cluster):
+    """Every setting is the default, and the store is a directory."""
+
     name = protocol = "varve"
     reads_the_past = writes_anywhere = True
 
     def start(self) -> None:
-        store = self.directory / "store"
-        self.run(self.setup.varve, "init", "--store", store)
+        self.start_on(self.directory / "store", [self.setup.varve])
+
+    def start_on(self, store: object, program: list[object], durability: str = "store") -> None:
+        self.run(*program, "init", *flags({"store": store, "durability": durability}))
         for node in NODES:
             settings: dict[str, object] = {
                 "store": store,
                 "name": f"node{node}",
                 "listen": f"{HOST}:{self.ports[node]}",
-                "threads": CORES_PER_NODE,
-                "cache-memory": f"{CACHE_GIB}GiB",
-                "cache-disk": 0,
+                "cache-dir": self.home(node) / "cache",
             }
-            self.spawn(node, *serve_command(self.setup.varve, **settings))
+            if durability == "deputies":
+                settings["log-dir"] = self.home(node) / "log"
+            self.spawn(node, *program, "serve", *flags(settings))
         wait_until("the nodes", lambda: all(ask(port, "NOW") for port in self.ports))
         self.find_leader(lambda port: ask(port, "INFO")["varve_role"] == "leader")
 
@@ -52,6 +56,36 @@ class Varve(Cluster):
             "the pickup",
             lambda: all(ask(p, "INFO")["varve_checkpoint_id"] >= checkpoint for p in self.ports),
         )
+
+
+class VarveFar(Varve):
+    """The defaults on a stand-in for S3, which runs on the generator's cores."""
+
+    name = "varve-far"
+    durability = "store"
+
+    def start(self) -> None:
+        pinned = on_cores(self.setup.generator_cores())
+        self.store = self.helpers.enter_context(blob_server(prefix=pinned))
+        variables = [f"{name}={value}" for name, value in self.store.client_environment().items()]
+        self.start_on(STORE, ["env", *variables, self.setup.varve], self.durability)
+
+    def settle(self) -> None:
+        """The load is not timed, so the store has no delay until it ends."""
+        super().settle()
+        self.store.set(delay_ms=25, tail=4)
+
+
+class VarveDeputies(VarveFar):
+    """Like the peers, it answers a write once the nodes' own disks have synced it."""
+
+    name = "varve-deputies"
+    durability = "deputies"
+
+    def settle(self) -> None:
+        super().settle()
+        leader = self.ports[0]
+        wait_until("the deputies", lambda: ask(leader, "INFO")["varve_commit_proof"] == "deputies")
 
 
 class Ceiling(Cluster):
@@ -270,6 +304,6 @@ class Etcd(Cluster):
             return b"\netcd_server_is_leader 1" in metrics.read()
 
 
-SYSTEMS: dict[str, type[Cluster]] = {
-    system.name: system for system in (Varve, Valkey, Kvrocks, PostgreSql, MongoDb, Etcd, Ceiling)
-}
+OURS = (Varve, VarveDeputies, VarveFar)
+PEERS = (Valkey, Kvrocks, PostgreSql, MongoDb, Etcd)
+SYSTEMS: dict[str, type[Cluster]] = {system.name: system for system in (*OURS, *PEERS, Ceiling)}

@@ -35,7 +35,7 @@ class Workload:
         if not system.stores_rows:
             return (self.job, self.when, self.write_share) == ("read", "recent", 0)
         if self.when == "latest":
-            return system.name == "varve"
+            return system.protocol == "varve"
         return self.job != "read" or self.when != "past" or system.reads_the_past
 
     def crews(self, cluster: Cluster, connections: int) -> list[Crew]:
