@@ -114,7 +114,8 @@ def main() -> None:
     parser.add_argument("--cache-disk", default="2GiB")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, blob_server() as store:
-        os.environ.update(store.client_environment())
+        # Other servers get requests that Amazon's is spared.
+        os.environ.update(store.client_environment(), VARVE_S3_IS_AMAZON="yes")
         with cluster(Path(directory), options.nodes, options.cache_disk) as nodes:
             store.set(delay_ms=25, tail=4)
             time.sleep(10)  # A new cluster first fills its reserve.

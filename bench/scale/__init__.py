@@ -1,1 +1,1 @@
-"""Benchmarks of data far larger than a node. docs/sizing.md has their results."""
+"""Benchmarks of data far larger than a node. journal/sizing.md has their results."""
