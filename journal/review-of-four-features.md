@@ -11,7 +11,7 @@ The features held under faults. The four bugs that it found all lie where one of
 | Cursors | One holds the horizon through faults, until `cursor-retention`. After a restore it goes on exactly, or gets `TOOOLD`. |
 | Expiry | A key is present before its deadline and absent from it on, for every node, scan, digest, filter and condition. A delete follows in the feed. Backups and exports keep it. Space comes back. |
 | Counters | Adders do not conflict, a token adds once, and a value that is no integer refuses the commit. Overlapping transactions stay atomic. |
-| Filters | A filtered scan is the plain scan, filtered as [the manual](../docs/filters.md) says. |
+| Filters | A filtered scan is the plain scan, filtered as [the manual](../docs/commands.md#filters) says. |
 | All | Names and replies are as documented. Bad arguments get `ERR`. Prefixes and roles hold. What 0.4.0 would misread waits for format 4. |
 
 ## Under faults
