@@ -232,3 +232,16 @@ No test was changed for any of them. The first two would have shown in a minute,
 
 At 61c955f8 everything passed but one test, in two of its three runs, and the whole took 1,545 s. The fake disk made its folders anew at a power cut, so they kept their inodes only if no other test took those first.
 A real disk keeps them, and nodes [now compare that of the store's folder](bugs/copy-with-the-same-inode-forks.md). The fake disk keeps them too now, and the test is unchanged.
+
+### A mark that MinIO could not heal
+
+At dd5d5e05 one test of 12,800 failed. It replaced a drive, and waited 180 s for MinIO to log that its healing "is finished". With 40 copies on seven cores, 6 of 80 failed in that way, and all six logs were alike.
+
+MinIO had healed everything but one [latch](latches.md), and had ended after five passes with "is incomplete, retried 4 times". `healFreshDisk` has three such last lines, and the test knew one.
+In the one case whose drives were read, the latch was a mark that had been overwritten while the first drive was away. That drive kept the older version, and a look does not heal that. The leader never wrote it again, so it had retired it,
+as it does with a mark whose write was sent twice, which is likelier on a busy machine. That its second copy landed after its delete is inferred. Once the second drive had gone, no version had enough parts.
+
+So the product was right: no record will name that mark again, and the next epoch collects it. The test now waits for any of the three lines, and requires that whatever MinIO gave up is a latch.
+The failover and the reads that follow show, as before, that no latch in use was lost. With such a latch planted, the old wait never ends and the new one does.
+
+The first guesses were wrong: that a write reached the bare drive before its format did, or that a first pass tripped over a delete and a second then succeeded. The new wait covers the second too.

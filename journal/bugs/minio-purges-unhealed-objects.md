@@ -15,6 +15,7 @@ Unmounting a drive counts as replacing it, if MinIO can write to the bare mount 
 
 **What MinIO's source says.** A partial write is queued for healing once, a second later, and forgotten if the drive is still away. A look queues a heal if no drive is offline and some drive
 lacks the object. That queue holds 100,000, and drops the rest. A look does not heal an overwritten object of which a drive has an older version, but a leader soon writes every mark again.
+The exception is a mark that it has stopped using, which nobody reads. If another drive is replaced before that is collected, MinIO [calls its healing incomplete](../ci.md#a-mark-that-minio-could-not-heal).
 
 **Fix.** `HealAfterOutages`. Once all drives are back, the leader looks at the newest 10,000 objects. After 20 s it does so again, and goes on through the rest at 20 a second.
 A new leader does the same, so nothing has to remember when the outage was. A backup store has no leader, so each backup looks at all its objects.

@@ -84,14 +84,13 @@ def test_keys_expire_in_a_clone_as_they_would_have_then(start_cluster, new_store
     source = start_cluster(nodes=1, checkpoint_interval="1h")
     node = source.nodes[0]
     node.call("SET", "lasting", "v" * LARGE, "EX", 100_000)
-    node.call("SET", "brief", "v", "PX", 2000)
-    past = node.call("NOW")
+    past = node.call("PUT", "brief", "v", "PX", 2000)
     node.call("SET", "brief", "for good")
     node.call("PERSIST", "lasting")
     source.checkpoint()
-    node.call("SET", "logged", "v", "PX", 2000)
+    logged = node.call("PUT", "logged", "v", "PX", 2000)
 
-    for at, ends in ((past, b"brief"), (node.call("NOW"), b"logged")):
+    for at, ends in ((past, b"brief"), (logged, b"logged")):
         store = new_store()
         clone(source.store, store, "--at", at)
         own = start_cluster(nodes=1, store=store).nodes[0]

@@ -237,6 +237,15 @@ def wait_for_healing(drives, folder, **options):
     )
 
 
+def unhealed_once_filled(log):
+    """Waits until MinIO has filled a new drive, and gives the objects that it had to give up.
+    It makes up to five passes, 10 s apart, and has other words for the end if the first fails."""
+    ended = r"Healing of drive .* is (finished|(in)?complete, retried)"
+    wait_until(lambda: re.search(ended, log.read_text()), "the new drive", timeout=180)
+    failures = re.findall(rf"unable to heal object {BUCKET}/db/(\S+):", log.read_text())
+    return {name for name in failures if failures.count(name) >= 5}
+
+
 @pytest.mark.parametrize("leader", ["stays", "is new"])
 def test_a_leader_heals_what_a_drive_missed_so_that_another_can_go(
     pool, start_cluster, tmp_path, leader
@@ -256,7 +265,8 @@ def test_a_leader_heals_what_a_drive_missed_so_that_another_can_go(
         node.start()
     wait_for_healing(drives, "db")
     drives.replace(1)
-    wait_until(lambda: "is finished" in (tmp_path / "minio.log").read_text(), timeout=180)
+    # Nothing heals a mark that was overwritten during the outage and then went out of use.
+    assert all(name.startswith("latches/") for name in unhealed_once_filled(tmp_path / "minio.log"))
     newcomer = cluster.add_node()
     node.kill()
     assert wait_until(lambda: newcomer.call("MGET", *rows)) == list(rows.values())
