@@ -4,9 +4,11 @@
 #include <array>
 
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include "admin/backup_commit.h"
 #include "admin/backup_reserve.h"
+#include "admin/changes/segment_store.h"
 #include "admin/tree_verifier.h"
 #include "compaction/jobs.h"
 
@@ -92,6 +94,25 @@ Task<Result<Backups>> ClearLeftovers(Backups before) {
   }
   CO_RETURN_IF_ERROR(co_await SaveInLittleRoom(last, next));
   co_return co_await Commit(before, next);
+}
+
+Task<Result<Backups>> MakeRoomForChanges(Backups backups, size_t keep) {
+  CO_ASSIGN_OR_RETURN(backups, co_await ClearLeftovers(backups));
+  const std::shared_ptr<const Checkpoint> last = backups.checkpoint;
+  if (const size_t count = last->manifest().cut.state.pins.size(); count > keep) {
+    // No sound backup may make way for a damaged one.
+    CO_RETURN_IF_ERROR(co_await CheckSound(*last));
+    const Manifest next = Keeping(Renumbered(last->manifest()), keep);
+    CO_RETURN_IF_ERROR(co_await SaveInLittleRoom(*last, next));
+    CO_ASSIGN_OR_RETURN(backups, co_await Commit(backups, next));
+    spdlog::warn("to make room, all but the newest {} of {} backups have been dropped", keep,
+                 count);
+  }
+  CO_RETURN_IF_ERROR(backups.unrivalled);
+  CO_RETURN_IF_ERROR(co_await PruneSegments(*backups.checkpoint));
+  CO_ASSIGN_OR_RETURN(backups, co_await CompactInSteps(backups));
+  co_await KeepReserve(*backups.checkpoint, ReserveFor::kRootsAndStep);
+  co_return backups;
 }
 
 Task<Result<Backups>> CompactInSteps(Backups backups, size_t keep) {

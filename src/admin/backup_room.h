@@ -18,6 +18,10 @@ Task<Result<Backups>> ClearLeftovers(Backups before);
 // Reads every table and value, and fails with kCorrupt, naming the object, if one is damaged.
 Task<Status> CheckSound(const Checkpoint& last);
 
+// For a store that has no room for its follower's changes. Drops all but the newest `keep` backups,
+// with the changes that go on from them, and then compacts.
+Task<Result<Backups>> MakeRoomForChanges(Backups backups, size_t keep);
+
 // Compacts as far as there is room to. Each step has a root, and so frees its input for the next.
 // The first step that fits drops all but the newest `keep` backups.
 Task<Result<Backups>> CompactInSteps(Backups backups, size_t keep = SIZE_MAX);

@@ -34,7 +34,11 @@ Status List(Store& backups) {
   ASSIGN_OR_RETURN(const BackupList list, RunTask(ListBackups(backups)));
   for (const Timestamp ts : list.timestamps) fmt::print("{} {}\n", ts, DateText(ts));
   for (const auto& [from, until, dated_until] : list.spans) {
-    fmt::print("{} {} to {} {}\n", from, DateText(from + 1s - 1us), until, DateText(dated_until));
+    const std::string first = DateText(from + 1s - 1us);
+    const std::string last = DateText(dated_until);
+    // A span with no whole second among its saved dates goes by its timestamps alone.
+    const bool is_dated = first <= last;
+    fmt::print("{} {} to {} {}\n", from, is_dated ? first : "-", until, is_dated ? last : "-");
     const auto next = std::ranges::upper_bound(list.timestamps, until);
     if (next == list.timestamps.end() || *next == until + 1us) continue;
     PrintLine(stderr, fmt::format("The span between {} and {} cannot be restored.", until, *next));

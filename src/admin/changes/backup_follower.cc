@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/backup_room.h"
 #include "admin/changes/replay.h"
 #include "admin/lineage.h"
 #include "admin/offline_tree.h"
@@ -25,6 +26,7 @@ constexpr Duration kRest = 200ms;
 constexpr Duration kDatingDelay = 1500ms;
 // After a backup that failed.
 constexpr Duration kLongestWaitToBackUp = 10min;
+constexpr Duration kRestFromMakingRoom = 1min;
 
 bool MayPass(const Error& error) {
   return error.code != ErrorCode::kInvalid && error.code != ErrorCode::kCorrupt &&
@@ -88,6 +90,7 @@ Task<Result<Timestamp>> BackupFollower::Run() {
   for (Backoff backoff(500ms, 4s);; co_await backoff.Wait()) {
     Result<Timestamp> outcome = co_await FollowUntilFailure();
     following_ = false;
+    found_full_ = outcome.Is(ErrorCode::kFull);
     if (outcome.ok() || !has_followed_ || finishing_ || !MayPass(outcome.error())) {
       co_return outcome;
     }
@@ -105,6 +108,12 @@ Task<Result<Timestamp>> BackupFollower::FollowUntilFailure() {
   CO_ASSIGN_OR_RETURN(std::optional<Position> position, co_await Resume(*backups.checkpoint));
   if (!position) {
     CO_ASSIGN_OR_RETURN(position, co_await StartAfresh());
+  } else if (found_full_ && Now() >= made_room_at_ + kRestFromMakingRoom) {
+    if (made_room_at_ != kLongAgo) {
+      spdlog::warn("the backup store is full again: give it more room, or keep fewer with --keep");
+    }
+    made_room_at_ = Now();
+    CO_RETURN_IF_ERROR(co_await MakeRoomForChanges(backups, options_.keep.value_or(SIZE_MAX)));
   }
   // The operator's word was for the cluster that answered then.
   options_.not_a_copy = false;

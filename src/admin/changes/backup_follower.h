@@ -61,6 +61,8 @@ class BackupFollower {
   std::string cursor_;
   // Where the store's changes end, once that is known.
   std::optional<Timestamp> saved_ts_;
+  bool found_full_ = false;  // By the last attempt to follow.
+  Instant made_room_at_ = kLongAgo;
   bool has_followed_ = false;
   bool following_ = false;
   bool finishing_ = false;

@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import itertools
+import os
 import random
 import re
 import shutil
@@ -12,9 +13,11 @@ import time
 
 import pytest
 import redis
+from backup.test_backup_garbage import leave_free
 from backups import back_up, cluster_id, contents, forget_history
 from harness import FATAL_LINE, PATIENCE, STEADY_LEASE, varve, wait_until
 from rig.nodes import BINARY
+from space.test_full_store import small_disk  # noqa: F401
 
 
 class Following:
@@ -195,6 +198,36 @@ def test_a_cursor_holds_the_changes_and_a_miss_is_named(start_cluster, new_store
     store = new_store()
     expect_no_restore(backups, store, missed, f"to {end}, and from {start}")
     varve("restore", "--from", backups, "--store", store, "--at", start)
+
+
+def test_a_span_with_no_saved_date_lists_none(lone, tmp_path, follow):
+    backups = tmp_path / "backups"
+    following = follow([lone], backups)
+    following.wait_for(lone.call("PUT", "k", 1))
+    following.kill()
+    # A segment's name ends with its last date.
+    [(start, _)] = spans(backups)
+    for segment in list((backups / "changes").iterdir()):
+        segment.rename(segment.with_name(f"{segment.name[:-16]}{start:016x}"))
+    [_, (_, first, _, _, last)] = listed(backups)
+    assert (first, last) == ("-", "-")
+
+
+def test_a_full_store_drops_the_backups_beyond_keep(lone, small_disk, follow, restored):  # noqa: F811
+    backups = small_disk / "backups"
+    following = follow([lone], backups)
+    for _ in range(4):
+        following.wait_for(lone.call("PUT", "k", os.urandom(1 << 20)))
+    following.stop()
+    back_up(lone, backups)
+    following = follow([lone], backups, "--keep", 1)
+    leave_free(small_disk, 500_000)
+
+    written = lone.call("PUT", "k", os.urandom(1 << 20))
+    wait_until(lambda: "all but the newest 1 of 2 backups" in following.log(), "room")
+    wait_until(lambda: following.log().count("following the cluster") > 1, "the follower")
+    following.stop()
+    assert state(restored(backups, written), written) == state(lone, written)
 
 
 def test_a_restored_cluster_leaves_the_old_history_behind(lone, new_store, follow, restored):
