@@ -30,10 +30,10 @@ std::unique_ptr<RowCursor> KeysOf(const Storage& storage, const Run& run, const 
       {.read_ahead_bytes = kFirstReadBytes, .keys_only = true, .stop_key = keys.end});
 }
 
-// The first keys of the span, up to where their tables come to a step. Unset if it has no table.
-std::optional<Slice> FirstSlice(const Tree& tree, const KeySpan& keys, uint64_t step_bytes) {
+std::optional<Slice> FirstSlice(std::span<const Run> runs, const KeySpan& keys,
+                                uint64_t step_bytes) {
   std::vector<const TableInfo*> tables;
-  for (const Run& run : tree.row_runs) {
+  for (const Run& run : runs) {
     for (const TableInfo& table : run.tables) {
       if (table.last_key >= keys.first && !keys.EndsBefore(table.first_key)) {
         tables.push_back(&table);
@@ -118,14 +118,21 @@ Task<Result<std::optional<Timestamp>>> FindLaterDeath(CheckpointPtr checkpoint, 
   }
 }
 
+std::optional<Slice> TakeSlice(std::span<const Run> runs, uint64_t step_bytes,
+                               std::optional<KeySpan>& left) {
+  if (!left) return std::nullopt;
+  std::optional<Slice> slice = FirstSlice(runs, *left, step_bytes);
+  if (slice) left->first = KeyAfter(slice->last_key);
+  if (!slice || !FirstSlice(runs, *left, 0)) left.reset();
+  return slice;
+}
+
 Task<Result<TreeEdit>> EraseSome(Job job, std::optional<KeySpan>& left) {
   const Checkpoint& base = *job.base;
   const Tree& tree = base.manifest().tree;
   const StorageTuning tuning =
       Scaled(base.storage().tuning, Extent::Of(tree), job.room, job.most_bytes);
-  const std::optional<Slice> slice = FirstSlice(tree, left.value(), tuning.step_bytes);
-  if (slice) left->first = KeyAfter(slice->last_key);
-  if (!slice || !FirstSlice(tree, *left, 0)) left.reset();
+  const std::optional<Slice> slice = TakeSlice(tree.row_runs, tuning.step_bytes, left);
   TreeEdit edit;
   if (!slice) co_return edit;
   CO_ASSIGN_OR_RETURN(std::vector<size_t> places, co_await RunsWithRows(base, *slice));

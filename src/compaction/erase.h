@@ -3,9 +3,11 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "compaction/jobs.h"
+#include "compaction/slice_plan.h"
 #include "layers/key_span.h"
 
 namespace varve {
@@ -15,8 +17,12 @@ namespace varve {
 Task<Result<std::optional<Timestamp>>> FindLaterDeath(CheckpointPtr checkpoint, KeySpan keys,
                                                       Timestamp until);
 
-// One step, which drops the dead rows among the first of the keys that are `left`. It takes those
-// keys away from that, and unsets it after the last. `left` must outlive the task.
+// The first of the keys that are `left`, up to where their tables come to a step. It takes those
+// keys away from that, and unsets it after the last. Unset if they have no table.
+std::optional<Slice> TakeSlice(std::span<const Run> runs, uint64_t step_bytes,
+                               std::optional<KeySpan>& left);
+
+// One step, which takes such a slice and drops its dead rows. `left` must outlive the task.
 Task<Result<TreeEdit>> EraseSome(Job job, std::optional<KeySpan>& left);
 
 // A blob does not say whose its dead values were. So these are all that may have one that was

@@ -47,7 +47,7 @@ void Rewriter::Absorb(const WrittenPart& written) {
 
 Status Rewriter::Pass(const RowView& row, Rewrite& rewrite, RunWriter& writer) {
   if (rewrite.on_read) RETURN_IF_ERROR(rewrite.on_read(row));
-  if (rewrite.filter.Keeps(row)) {
+  if (rewrite.filter.Keeps(row) && !(rewrite.omits && rewrite.omits(row))) {
     if (rewrite.space == Space::kRows) return mover_.Add(row, writer);
     writer.Add(row);
   } else if (IsPointer(row.kind)) {

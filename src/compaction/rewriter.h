@@ -22,6 +22,8 @@ struct Rewrite {
   std::span<const TableInfo> kept;
   // If set, is shown each row that is read, and may fail the job.
   std::function<Status(const RowView&)> on_read;
+  // If set, picks rows to drop beside those that the filter drops.
+  std::function<bool(const RowView&)> omits;
 };
 
 // What a flush and a compaction share: streaming rows into new tables in bounded memory, and

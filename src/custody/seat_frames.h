@@ -37,6 +37,18 @@ Bytes FrameOf(const SeatGroup& group);
 std::vector<SeatHolder> HoldersIn(const Bytes& file);
 std::vector<SeatGroup> GroupsIn(const Bytes& file);
 
+// Some bytes of a half.
+struct SeatExtent {
+  size_t half = 0;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+// What must be zeroed so that the halves keep nothing of the slots up to `stored`, and no remains
+// of older frames. It spares the last group of the `named` panel, which shows that the disk is no
+// old copy (H7). No extent begins at the very start of a half.
+std::vector<SeatExtent> SpentExtents(std::span<const Bytes> halves, Slot stored, PanelId named);
+
 // What the groups of both halves hold for `panel` beyond that slot.
 SeatTail TailOnDisk(const Panel& panel, Slot after, std::span<const SeatHolder> holders,
                     std::vector<SeatGroup> groups);

@@ -101,7 +101,25 @@ class SeatLog::State : public std::enable_shared_from_this<State> {
     return on_disk_->askers.emplace_back().future();
   }
 
+  Future<Status> Scrub(Slot stored, PanelId named) {
+    const std::lock_guard lock(mutex_);
+    Future<Status> done =
+        scrubs_.emplace_back(std::make_shared<Scrubbing>(stored, named))->done.future();
+    WriteGroup();
+    return done;
+  }
+
  private:
+  struct Scrubbing {
+    Scrubbing(Slot slot, PanelId id) : stored(slot), named(id) {}
+
+    const Slot stored;
+    const PanelId named;
+    std::vector<Bytes> halves;
+    std::vector<SeatExtent> spent;
+    Promise<Status> done;
+  };
+
   // What earlier processes left on the disk. It is kept, since candidates ask again and again.
   struct Reading {
     Reading(PanelId id, Slot slot) : panel(id), after(slot) {}
@@ -159,6 +177,11 @@ class SeatLog::State : public std::enable_shared_from_this<State> {
 
   void WriteGroup() {
     if (writing_ || disk_ == nullptr) return;
+    if (!scrubs_.empty()) {
+      // No group may land between the reading of a block and its zeroing.
+      writing_ = true;
+      return ScrubOn(scrubs_.front(), kOk);
+    }
     if (unwritten_.empty()) {
       for (const auto& promise : std::exchange(waiting_, {})) promise.Set(kOk);
       return;
@@ -201,6 +224,39 @@ class SeatLog::State : public std::enable_shared_from_this<State> {
       offset_ = 0;
     }
     WriteGroup();
+  }
+
+  // Begins the scrub's next read or write, or ends it.
+  void ScrubOn(const std::shared_ptr<Scrubbing>& scrub, const Status& so_far) {
+    if (disk_ == nullptr) return;
+    if (so_far.ok() && scrub->halves.size() < 2) {
+      disk_->Read(static_cast<SeatFile>(scrub->halves.size()),
+                  std::bind_front(&State::OnReadToScrub, shared_from_this(), scrub));
+    } else if (so_far.ok() && !scrub->spent.empty()) {
+      const auto [half, offset, size] = scrub->spent.back();
+      scrub->spent.pop_back();
+      disk_->Write(static_cast<SeatFile>(half), offset, Bytes(std::string(size, '\0')),
+                   std::bind_front(&State::OnZeroed, shared_from_this(), scrub));
+    } else {
+      scrub->done.Set(so_far);
+      scrubs_.pop_front();
+      writing_ = false;
+      WriteGroup();
+    }
+  }
+
+  void OnReadToScrub(const std::shared_ptr<Scrubbing>& scrub, Result<Bytes> half) {
+    if (half.ok()) scrub->halves.push_back(*half);
+    if (scrub->halves.size() == 2) {
+      scrub->spent = SpentExtents(scrub->halves, scrub->stored, scrub->named);
+    }
+    const std::lock_guard lock(mutex_);
+    ScrubOn(scrub, half.ok() ? kOk : Status(half.error()));
+  }
+
+  void OnZeroed(const std::shared_ptr<Scrubbing>& scrub, const Status& written) {
+    const std::lock_guard lock(mutex_);
+    ScrubOn(scrub, written);
   }
 
   SeatTail OwnTail(PanelId panel, Slot after) const {
@@ -253,6 +309,7 @@ class SeatLog::State : public std::enable_shared_from_this<State> {
   size_t half_ = 0;
   uint64_t offset_ = 0;
   std::array<Slot, 2> last_slots_;  // Of the entries in each half.
+  std::deque<std::shared_ptr<Scrubbing>> scrubs_;
 
   PanelId failed_panel_;
   std::optional<Error> failure_;
@@ -280,5 +337,7 @@ Future<Status> SeatLog::Append(PanelId panel, Slot confirmed, std::vector<SeatEn
 Future<SeatTail> SeatLog::Seal(Panel panel, Slot after) {
   return state_->Seal(std::move(panel), after);
 }
+
+Future<Status> SeatLog::Scrub(Slot stored, PanelId named) { return state_->Scrub(stored, named); }
 
 }  // namespace varve

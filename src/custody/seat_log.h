@@ -38,6 +38,10 @@ class SeatLog {
   // takes no more entries for it or for any earlier one (H6).
   Future<SeatTail> Seal(Panel panel, Slot after);
 
+  // Zeroes all that the disk has of the slots up to `stored`, which a checkpoint holds (C5).
+  // `named` is the panel that a later record names, if any. Appends wait meanwhile.
+  Future<Status> Scrub(Slot stored, PanelId named);
+
  private:
   class State;
 

@@ -5,6 +5,7 @@
 #include "base/counter.h"
 #include "base/hooks.h"
 #include "compaction/erase.h"
+#include "compaction/erase_mentions.h"
 #include "compaction/run_plan.h"
 #include "layers/check_format.h"
 #include "sequencer/retention.h"
@@ -117,13 +118,14 @@ Task<Status> Purger::Run(Round round) {
   bool may_have_blobs = false;
   for (const auto& request : round) {
     Status erased = co_await CheckNothingHolds(request->keys);
-    if (erased.ok()) erased = co_await EraseRows(*request);
+    if (erased.ok()) erased = co_await StepThrough(request->keys, EraseSome, Round(1, request));
     if (!erased.ok()) request->outcome = erased;
     const std::optional<KeyHull>& large = newest().keys_of_large_values;
     may_have_blobs |= erased.ok() && (!large || large->MayMeet(request->keys));
   }
   std::erase_if(round, [](const auto& request) { return request->outcome.has_value(); });
   if (round.empty()) co_return kOk;
+  CO_RETURN_IF_ERROR(co_await EraseTimersAndEntries(round));
   PAUSE_POINT("purge.rows_erased");
 
   // No later job can have read such a version.
@@ -152,13 +154,26 @@ Task<Status> Purger::CheckNothingHolds(const KeySpan& keys) {
   co_return holder ? Status(*holder) : kOk;
 }
 
-Task<Status> Purger::EraseRows(const Request& request) {
-  for (std::optional<KeySpan> left = request.keys; left;) {
-    if (request.forsaken()) co_return HeldUp("its client has gone");
+Task<Status> Purger::EraseTimersAndEntries(const Round& round) {
+  std::vector<KeySpan> rows;
+  for (const auto& request : round) rows.push_back(request->keys);
+  for (const Space space : {Space::kTimers, Space::kEntries}) {
+    if (newest().tree.runs(space).empty() || PLANTED_BUG("purge_leaves_mentions")) continue;
+    Eraser eraser = [space, rows](Job job, std::optional<KeySpan>& left) {
+      return EraseMentions(std::move(job), space, rows, left);
+    };
+    CO_RETURN_IF_ERROR(co_await StepThrough({}, std::move(eraser), round));
+  }
+  co_return kOk;
+}
+
+Task<Status> Purger::StepThrough(KeySpan keys, Eraser eraser, Round round) {
+  for (std::optional<KeySpan> left = std::move(keys); left;) {
+    if (std::ranges::all_of(round, &Request::forsaken)) co_return HeldUp("its client has gone");
     // A job may outlive this leader, and one that fails must not count.
     const auto next = std::make_shared<std::optional<KeySpan>>();
-    Checkpointer::Work work = [left, next](Job job) {
-      return EraseSome(std::move(job), *next = left);
+    Checkpointer::Work work = [eraser, left, next](Job job) {
+      return eraser(std::move(job), *next = left);
     };
     CO_RETURN_IF_ERROR(co_await Step(std::move(work)));
     left = *next;
@@ -211,7 +226,8 @@ Task<Status> Purger::AwaitScrubbing(CheckpointId purged) {
     const std::string node = handlers_.unscrubbed(purged);
     if (node.empty() || PLANTED_BUG("purge_awaits_no_cache")) co_return kOk;
     if (Now() < deadline) continue;
-    co_return HeldUp(fmt::format("{} has not cleared its caches. Mend its disk, or stop it", node));
+    co_return HeldUp(fmt::format(
+        "{} has not cleared its caches or its --log-dir. Mend its disk, or stop it", node));
   }
 }
 

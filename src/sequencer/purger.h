@@ -42,12 +42,14 @@ class Purger {
     std::optional<Status> outcome;
   };
   using Round = std::vector<std::shared_ptr<Request>>;
+  // As EraseSome.
+  using Eraser = std::function<Task<Result<TreeEdit>>(Job, std::optional<KeySpan>& left)>;
 
   Task<> Loop();
   // It settles the requests that fail alone.
   Task<Status> Run(Round round);
   Task<Status> CheckNothingHolds(const KeySpan& keys);
-  Task<Status> EraseRows(const Request& request);
+  Task<Status> EraseTimersAndEntries(const Round& round);
   Task<Status> DrainBlobs(std::vector<ObjectId> blobs, const Round& round);
   Task<Status> Collect(CheckpointId purged, Slot cut);
   Task<Status> AwaitScrubbing(CheckpointId purged);
@@ -57,6 +59,8 @@ class Purger {
   Task<Status> CloseTickets(Timestamp last);
   // Tries a step several times.
   Task<Status> Step(Checkpointer::Work work);
+  // Takes such steps until none of `keys` is left.
+  Task<Status> StepThrough(KeySpan keys, Eraser eraser, Round round);
   const Manifest& newest() const { return checkpointer_.base()->manifest(); }
 
   const ViewCell& views_;

@@ -81,6 +81,59 @@ TEST_F(Seat, GivesWhatItHoldsAndThenRefuses) {
   EXPECT_THAT(PlacesIn(Seal(3, 2)), ElementsAre("4.0"));
 }
 
+TEST_F(Seat, AScrubLeavesOnlyLaterSlotsAndTheNamedPanelsLastGroup) {
+  const auto bytes_of_values = [this] {
+    const std::string both = drive_.synced()[0] + drive_.synced()[1];
+    int64_t bytes = 0;
+    for (size_t at = 0; (at = both.find("xxxxxxxxxx", at)) != std::string::npos; at += 10)
+      bytes += 10;
+    return bytes;
+  };
+  // The first is so long that its end outlasts the groups that replace it.
+  for (int64_t slot = 1; slot <= 8; ++slot) {
+    ASSERT_TRUE(Append({Entry(slot, 0, slot == 1 ? 40'000 : 100)}, slot - 1).ok());
+  }
+  ASSERT_GT(bytes_of_values(), 20'000);
+  ASSERT_TRUE(Await(log_->Scrub({6}, {1, 1})).ok());
+  EXPECT_EQ(bytes_of_values(), 200);
+  CutPower();
+  ASSERT_TRUE(Await(log_->Scrub({8}, {1, 1})).ok());
+  EXPECT_THAT(PlacesIn(Seal(7)), ElementsAre("8.0"));
+  EXPECT_EQ(bytes_of_values(), 100);
+  drive_.conditions().failing = true;
+  EXPECT_FALSE(Await(log_->Scrub({8}, {1, 2})).ok());
+  drive_.conditions().failing = false;
+  drive_.Replace(drive_.synced());
+  ASSERT_TRUE(Await(log_->Scrub({8}, {1, 2})).ok());
+  EXPECT_EQ(bytes_of_values(), 0);
+}
+
+TEST_F(Seat, AScrubLosesNothingToAppendsOrAPowerCut) {
+  for (int64_t round = 1; round <= 200; ++round) {
+    drive_.Replace({});
+    ASSERT_TRUE(Restart().ok());
+    ASSERT_TRUE(Await(log_->Enter(kFirst)).ok());
+    const int64_t stored = 1 + round % 13;
+    int64_t answered = 0;
+    for (; answered < stored + round % 3; ++answered) {
+      const size_t bytes = answered == 0 ? 40'000 : 100;
+      ASSERT_TRUE(Append({Entry(answered + 1, 0, bytes)}, std::min(answered, stored)).ok());
+    }
+    std::ignore = log_->Scrub({stored}, {1, 1});
+    Future<Status> appended = log_->Append({1, 1}, {stored}, {Entry(answered + 1)});
+    const auto cut_at = world_.now() + round * 15us;
+    world_.At(cut_at, [] {});
+    ASSERT_TRUE(world_.RunUntil([&] { return world_.now() >= cut_at; }));
+    if (appended.ready() && appended.Take().ok()) ++answered;
+    CutPower();
+    const std::vector<std::string> places = PlacesIn(Seal(stored));
+    ASSERT_GE(std::ssize(places), answered - stored) << round;
+    for (int64_t i = 0; i < answered - stored; ++i) {
+      EXPECT_EQ(places[i], fmt::format("{}.0", stored + 1 + i));
+    }
+  }
+}
+
 TEST_F(Seat, RefusesAGap) {
   EXPECT_TRUE(Append({Entry(2)}).Is(ErrorCode::kInvalid));
   ASSERT_TRUE(Append({Entry(1)}).ok());

@@ -93,7 +93,7 @@ struct NodeContext {
   Roots roots;
   Forwarder forwarder;
   Replica replica;
-  Scrubber scrubber{replica, *shared.environment.flush};
+  Scrubber scrubber{replica, *shared.environment.flush, shared.environment.seat_log};
   Scout scout{*shared.environment.transport,
               shared.self,
               {.peers = [this] { return OtherFollowers(); },

@@ -1,5 +1,8 @@
 #include "cluster/context/scrubber.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/hooks.h"
 #include "layers/usage.h"
 
 namespace varve {
@@ -35,7 +38,23 @@ Task<> Scrubber::Loop() {
       return Scrub(std::move(checkpoint));
     });
     co_await scrubbing;
+    if (seat_log_ != nullptr && !PLANTED_BUG("purge_leaves_log_dir")) {
+      co_await ScrubSeatLog(view.checkpoint->manifest().cut.slot);
+    }
     scrubbed_ = purge;
+  }
+}
+
+Task<> Scrubber::ScrubSeatLog(Slot stored) {
+  const View& view = replica_.view();
+  for (Backoff backoff(1s, 1min);; co_await backoff.Wait()) {
+    // A node that has just loaded a checkpoint does not know the panel until it applies a record.
+    while (replica_.applied_slot() <= view.checkpoint->manifest().cut.slot) {
+      co_await Sleep(kLookInterval);
+    }
+    const Status done = co_await seat_log_->Scrub(stored, view.panel ? view.panel->id : PanelId{});
+    if (done.ok()) co_return;
+    spdlog::warn("the --log-dir may still hold purged values: {}", done.error().message);
   }
 }
 

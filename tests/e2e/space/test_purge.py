@@ -71,6 +71,26 @@ def test_a_deleted_customer_leaves_the_store_and_the_caches(start_cluster, tmp_p
     assert away.call("MGET", "c/7/scan", "c/8/scan") == [None, neighbour]
 
 
+def test_a_deleted_value_leaves_every_log_dir(start_cluster):
+    cluster = start_cluster(nodes=0, lease=STEADY_LEASE)
+    nodes = [cluster.add_node(log_dir=cluster.directory / f"log{i}") for i in range(3)]
+    secret = os.urandom(16)
+    cluster.leader().call("CONFIG", "SET", "deputies", 2, "durability", "deputies")
+
+    def holders():
+        return [node for node in nodes if files_with(secret, node.options["log_dir"])]
+
+    wait_until(lambda: cluster.leader().call("SET", "card", secret) and holders() == nodes)
+    deleted = cluster.leader().call("COMMIT", "DEL", "card")
+    cluster.leader().call("CONFIG", "SET", "retention", "1s")
+    wait_until(lambda: cluster.leader().call("NOW") > deleted + 2_000_000)
+    with writing([cluster.leader()]):
+        assert (
+            nodes[0].client(socket_timeout=300).execute_command("PURGE", "PREFIX", "card") == b"OK"
+        )
+    assert holders() == []
+
+
 @needs_previous
 def test_purge_and_clone_wait_for_the_upgrade(start_cluster, new_store):
     cluster = start_previous(start_cluster, new_store(), 2, lease=STEADY_LEASE)

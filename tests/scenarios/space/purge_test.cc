@@ -2,6 +2,7 @@
 #include <set>
 
 #include "catalog/clone_hold.h"
+#include "layers/filter/filter.h"
 #include "tests/scenarios/stories.h"
 
 namespace varve::sim {
@@ -140,6 +141,56 @@ TEST_F(Purging, FindsALargeValueBesideOneThatAChangeOfExpiryShares) {
   ASSERT_EQ(Outcome(Purge(1)), "OK");
   EXPECT_THAT(Traces(1), IsEmpty());
   cluster_.ExpectMatchesOracle();
+}
+
+TEST_F(Purging, ErasesAKeyFromTimersAndIndexesAndSparesItsNeighbours) {
+  const CreateIndex create{{.name = "town", .prefix = "customer/", .fields = {"town"}}};
+  ASSERT_EQ(Outcome(cluster_.leader().Submit(create)), "OK");
+  cluster_.Cycle();
+  std::vector<std::string> keys;
+  const auto write = [&](int number, int town, std::optional<Duration> life) {
+    Commit commit = Write(OpKind::kPut, keys.at(number), fmt::format(R"({{"town":{}}})", town));
+    if (life) commit.expiries = {Expiry::After(*life)};
+    ASSERT_EQ(Outcome(cluster_.leader().Submit(std::move(commit))), "OK");
+  };
+  for (int number = 0; number < 1'000; ++number) {
+    keys.push_back(Customer(number) + Noise(4 * kSecretBytes));
+    write(number, number % 10, number % 2 == 0 ? 1h : 90s);
+  }
+  cluster_.Cycle();
+  write(100, 11, std::nullopt);  // It is blind, so the old timer stays set.
+  write(103, 11, 1h);
+  cluster_.Cycle();
+  for (const int number : {100, 102}) {
+    secrets_[number].push_back(keys[number].substr(2 * kSecretBytes, kSecretBytes));
+    cluster_.Delete(keys[number]);
+  }
+  LetRetentionPass();
+
+  ASSERT_THAT(Traces(100), IsSupersetOf({"tables"}));
+  const KeyRange some{Bound{Customer(50)}, Bound{Customer(150)}};
+  ASSERT_EQ(Outcome(Purge(cluster_.follower(), some).get()), "OK");
+  for (const int number : {100, 102}) EXPECT_THAT(Traces(number), IsEmpty()) << number;
+
+  RestartAll(cluster_);
+  const auto count = [&](std::string_view town) {
+    auto filter = std::make_shared<Filter>();
+    EXPECT_TRUE(filter->Where("town", "=", town).ok());
+    return cluster_.follower()
+        .Scan({}, {.range = {.prefix = "customer/"}, .filter = filter})
+        .size();
+  };
+  EXPECT_EQ(count("0"), 99);
+  EXPECT_EQ(count("3"), 99);
+  EXPECT_EQ(count("11"), 1);
+  // Only their timers can get the expired rows deleted.
+  cluster_.Set("checkpoint-interval", 1h);
+  cluster_.RunFor(90s);
+  const ViewPtr view = cluster_.leader().view();
+  for (const int number : {51, 101, 149}) {
+    const std::optional<RowView> row = view->FindInIngest(Space::kRows, keys[number], {});
+    EXPECT_TRUE(row && row->kind == RowKind::kDelete) << number;
+  }
 }
 
 TEST_F(Purging, FindsATableThatADeposedLeaderUploadedLate) {
