@@ -1,7 +1,7 @@
 # The rules, with every clause
 
 [The protocol](../docs/protocol.md#the-rules) states each rule in one sentence. These are the full texts, with the exceptions
-and side conditions that the code and the models implement, as of commit dd5d5e05. The [words](#words) that they use follow them.
+and side conditions that the code and the models implement. The [words](#words) that they use follow them.
 
 | Store | |
 | --- | --- |
@@ -107,7 +107,7 @@ and side conditions that the code and the models implement, as of commit dd5d5e0
 | C2 | A long run of versions, of rows that are too new, or of deletes in a known gap costs a seek. Any other costs bounded pages. A gap is a range in which no key is present between two timestamps, so a scan there needs only later rows. It begins no earlier than the horizon of the View that showed it. |
 | C3 | A chain of deltas has one writer, and holds only committed checkpoints and the next. So a later checkpoint needs no earlier delta that this one does not. A delta is durable before its manifest. |
 | C4 | An owner writes its part under the job's ticket, which stays open until the job is committed. It replies on that order's own link, once all is durable. The leader commits only tables that it finds in its own store, and a failure is no result. |
-| C5 | `PURGE` succeeds only after its range has been merged into the last run, every ticket from before then has closed, the blobs that may have its values have been drained, the whole store has been swept, and each live node has banned from its caches what that checkpoint condemns. The timers and entries that its rows no longer need are gone too, and each live node has zeroed the groups of its `--log-dir` that the checkpoint holds, but for the named panel's last. |
+| C5 | `PURGE` succeeds only after its range has been merged into the last run, its timers and index entries have been rewritten, every ticket from before then has closed, the blobs that may have its values have been drained, the whole store has been swept, and each live node has banned from its caches what that checkpoint condemns, and has cleared its `--log-dir`. The timers and entries that its rows no longer need are gone too, and each live node has zeroed the groups of its `--log-dir` that the checkpoint holds, but for the named panel's last. |
 | B1 | A blob is durable before a pointer to it is submitted. |
 | B2 | The leader refuses a pointer whose ticket is closed. Only objects with closed tickets are swept. |
 | B3 | Rewriting a blob changes where a version's bytes are, and never makes a version. |
