@@ -16,6 +16,7 @@ from rig.namespaces import ISOLATED
 
 from audit import record
 from audit.checker import report
+from audit.features.checker import report as feature_report
 
 TESTS = Path(__file__).resolve().parents[1]
 
@@ -36,6 +37,7 @@ def parse_options() -> argparse.Namespace:
     add("--durability", choices=["store", "deputies"], default="store", help="as for `varve init`")
     add("--freeze", type=float, default=record.Settings.freeze, help="seconds that a freeze lasts")
     add("--fill", action="store_true", help="keep the directory in memory, and fill it up")
+    add("--features", action="store_true", help="audit indexes, clones, reverts and such instead")
     add("--keep", type=Path, metavar="DIR", help="record in this new directory, and keep it")
     add("--check", type=Path, metavar="DIR", help="only judge the record in this directory")
     options = parser.parse_args()
@@ -68,13 +70,20 @@ def make_record(options: argparse.Namespace, folder: Path) -> None:
         durability=options.durability,
         freeze=options.freeze,
         fill=options.fill,
+        features=options.features,
     )
     (folder / record.SETTINGS).write_text(json.dumps(asdict(settings)))
     print(
         f"Recording {options.nodes} nodes on {options.store}, seed {options.seed}, in {folder}",
         flush=True,
     )
-    subprocess.run([*ISOLATED, sys.executable, "-m", "audit.recorder.session", folder], cwd=TESTS)
+    session = "audit.features.recorder.session" if options.features else "audit.recorder.session"
+    subprocess.run([*ISOLATED, sys.executable, "-m", session, folder], cwd=TESTS)
+
+
+def judge(folder: Path) -> bool:
+    loaded = record.load(folder)
+    return (feature_report if loaded.settings.features else report).judge(loaded)
 
 
 def main() -> int:
@@ -82,11 +91,11 @@ def main() -> int:
     # The checker makes millions of objects, and keeps nearly all.
     gc.disable()
     if options.check:
-        return 0 if report.judge(record.load(options.check)) else 1
+        return 0 if judge(options.check) else 1
     folder = (options.keep or Path(tempfile.mkdtemp(prefix="varve-audit-"))).resolve()
     folder.mkdir(parents=True, exist_ok=True)
     make_record(options, folder)
-    passed = report.judge(record.load(folder))
+    passed = judge(folder)
     if not passed:
         print(f"The record, the logs and the store are in {folder}")
     elif options.keep:

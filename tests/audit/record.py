@@ -59,6 +59,7 @@ class Settings:
     lease: float = 1
     deputies: int = 0
     durability: str = "store"
+    features: bool = False
 
     @property
     def storeless_lead(self) -> float:

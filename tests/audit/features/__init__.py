@@ -1,0 +1,1 @@
+"""The audit of indexes, counters, clones, followed backups, reverts, purges and users."""

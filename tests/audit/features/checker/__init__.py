@@ -1,0 +1,1 @@
+"""Judges the record of such a run. It shares only the names with the recorder."""

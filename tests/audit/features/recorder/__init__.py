@@ -1,0 +1,1 @@
+"""Drives a cluster through faults while clients and tools use those features."""
