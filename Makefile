@@ -35,7 +35,7 @@ ctest = ctest --test-dir build/$1 --parallel $(TEST_JOBS) --output-on-failure --
 SANITIZERS := asan tsan
 
 .PHONY: all demo quick soak test test-s3 audit audit-directory audit-s3 audit-deputies \
-  audit-durable audit-checker models \
+  audit-durable audit-features audit-checker models \
   large-simulation steady-pipelines properties sweep sweep-deputies sweep-durable sweep-failing-minio \
   planted-bugs sanitize fuzz lint previous-release deb wheel install clean
 .SECONDARY:
@@ -101,6 +101,13 @@ audit-deputies: all packages-test
 
 audit-durable: all packages-test
 	$(AUDIT) --store minio --deputies 2 --durability deputies
+
+# Indexes, counters, clones, followed backups, reverts, purges and users, in each mode.
+audit-features: all packages-test
+	$(AUDIT) --features
+	$(AUDIT) --features --store minio
+	$(AUDIT) --features --store minio --deputies 2
+	$(AUDIT) --features --store minio --deputies 2 --durability deputies
 
 # The checker's tests tamper with the record that the run leaves.
 audit-checker: audit-directory

@@ -16,6 +16,7 @@ from audit import record
 from audit.checker import report
 from audit.checker.evidence import Evidence
 from audit.checker.promise import PROMISES, Verdict
+from audit.features.checker.checks import CHECKS
 from audit.tampers import excuses
 from audit.tampers.failures import delay_a_reply
 from audit.tampers.forgery import TAMPERS, Forgery, Tamper
@@ -113,4 +114,4 @@ def test_every_check_has_a_tamper() -> None:
 
 def test_the_list_of_promises_names_every_check() -> None:
     listed = re.findall(r"^\| `([a-z-]+)` \|", (HERE / "promises.md").read_text(), re.MULTILINE)
-    assert sorted(listed) == sorted(PROMISES)
+    assert sorted(listed) == sorted([*PROMISES, *CHECKS])

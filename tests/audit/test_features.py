@@ -108,8 +108,8 @@ TAMPERS: dict[str, dict[str, Tamper]] = {
     },
     "purges-erase": {
         "a table": change("purge", after={"store": ["tables/1"]}),
-        "a cache": change("purge", after={"n0": ["units/1"]}),
-        "a cache that came back": change("purged", left={"n0": ["units/1"]}),
+        "a cache": change("purge", after={"n0-cache": ["units/1"]}),
+        "a cache that came back": change("purged", left={"n0-cache": ["units/1"]}),
     },
     "users-keep-apart": {
         "a write outside its prefix": change("trespass", reply=70_000),

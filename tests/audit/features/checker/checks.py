@@ -205,7 +205,9 @@ def purges_erase(m: Model, v: Verdict) -> None:
     for purge in m.events("purge"):
         faults = _overlapping(m, ("down", "pause", "cut"), purge.since, purge.at)
         away = {node for fault in faults for node in getattr(fault, "nodes", [fault.node])}
-        left = {place: files for place, files in purge.after.items() if place not in away}
+        left = {
+            place: files for place, files in purge.after.items() if place.split("-")[0] not in away
+        }
         left["store"] = [file for file in left.get("store", []) if not file.startswith(".tmp/")]
         v.expect(not any(left.values()), left, purge, tested="store" in purge.before)
     for last in m.events("purged"):

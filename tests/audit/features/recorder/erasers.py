@@ -30,7 +30,15 @@ class Reverter(Meddler, User):
             self.write(800)
         until = self.insist("NOW")
         command = [self.world.settings.binary, "revert", "--yes", "--prefix", names.UNDONE]
-        command += ["--to", str(to), "--until", str(until), "--user", self.name, *self._cluster.reach()]
+        command += [
+            "--to",
+            str(to),
+            "--until",
+            str(until),
+            "--user",
+            self.name,
+            *self._cluster.reach(),
+        ]
         codes: list[int | None] = []
 
         def finished(seconds: float = 90) -> bool:
@@ -57,28 +65,29 @@ class Purger(Committer):
     def __init__(self, world: World, cluster: Cluster) -> None:
         super().__init__(world, "purger")
         self._purged: list[bytes] = []
-        self._caches = {node: cluster.data / f"{node}-cache" for node in world.hosts}
+        disks = [f"{node}-{disk}" for node in world.hosts for disk in ("cache", "log")]
+        self._disks = {disk: cluster.data / disk for disk in disks}
         store = "minio/audit/cluster" if world.settings.minio else "store"
         self._store = {"store": cluster.data / store}
 
     def step(self) -> None:
         prefix, secret = f"{names.SECRETS}{next(self.serial):06}/", self.rng.randbytes(24)
         self._bury(prefix, secret)
-        before = _holders([secret], self._store | self._caches)
+        before = _holders([secret], self._store | self._disks)
         since = time.monotonic()
         if self.rng.random() < 0.3:
             self.ask("PURGE", "PREFIX", names.ALL)
         if not wait_for(lambda: not error_word(self.ask("PURGE", "PREFIX", prefix)), every=0.3):
             raise TimeoutError(f"PURGE of {prefix} kept failing")
-        after = _holders([secret], self._store | self._caches)
+        after = _holders([secret], self._store | self._disks)
         self.world.journal.event("purge", since=since, before=before, after=after)
         self._purged.append(secret)
 
     def look_again(self) -> None:
         """On a healthy cluster. A later PURGE removes what deposed leaders had uploaded."""
         self.insist("CHECKPOINT")
-        wait_for(lambda: not _holders(self._purged, self._caches), 30, every=1)
-        left = _holders(self._purged, self._caches)
+        wait_for(lambda: not _holders(self._purged, self._disks), 30, every=1)
+        left = _holders(self._purged, self._disks)
         wait_for(lambda: not error_word(self.ask("PURGE", "PREFIX", names.SECRETS)), every=0.3)
         left |= _holders(self._purged, self._store)
         self.world.journal.event("purged", secrets=len(self._purged), left=left)

@@ -23,7 +23,9 @@ _DEADLINE = 6_000_000
 
 def some_keys(rng: random.Random, prefix: str, among: int, count: int) -> list[str]:
     """One draw in ten falls on a thousandth of the keys, which have quiet neighbours."""
-    return sorted({f"{prefix}{int(among * rng.random() ** 3) * 7 % among:04}" for _ in range(count)})
+    return sorted(
+        {f"{prefix}{int(among * rng.random() ** 3) * 7 % among:04}" for _ in range(count)}
+    )
 
 
 class Committer(Client):
