@@ -8,7 +8,7 @@
 
 #include "base/async.h"
 #include "base/limits.h"
-#include "base/short_slices.h"
+#include "base/threads.h"
 #include "cli/file_stamp.h"
 #include "cli/store_trials.h"
 #include "cli/store_wait.h"
@@ -98,7 +98,7 @@ NodeProcess::NodeProcess(ServeOptions options, Secrets& secrets)
       ride_(protocol_, serving_.front(), {}) {
   protocol_.StartWatched("protocol");
   proofs_.StartWatched("proofs");
-  for (EventLoop* loop : {&protocol_, &proofs_}) loop->Post(AskForShortSlices);
+  for (EventLoop* loop : {&protocol_, &proofs_}) loop->Post(GoAheadOfOtherThreads);
   sharing_.Start("sharing");
   background_.Start("background");
   flush_.Start("flush", kFlushNiceness, &spare_time_);

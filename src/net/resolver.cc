@@ -1,9 +1,9 @@
 #include "net/resolver.h"
 
 #include <system_error>
-#include <thread>
 
 #include "base/async.h"
+#include "base/threads.h"
 
 namespace varve {
 namespace {
@@ -23,9 +23,8 @@ Future<Result<Endpoint>> Resolver::Find(const Address& address) {
   if (!under_way) {
     try {
       // A lookup cannot be cancelled, so nothing ever waits for this thread.
-      std::thread([self = shared_from_this(), address] {
-        self->Answer(address, self->look_up_(address));
-      }).detach();
+      RunDetached(
+          [self = shared_from_this(), address] { self->Answer(address, self->look_up_(address)); });
     } catch (const std::system_error& error) {
       Answer(address, MakeError(ErrorCode::kUnavailable, "cannot resolve {}: {}",
                                 Quoted(address.host), error.what()));

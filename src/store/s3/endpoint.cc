@@ -5,10 +5,11 @@
 
 #include <algorithm>
 #include <array>
-#include <thread>
 
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
+
+#include "base/threads.h"
 
 namespace varve {
 namespace {
@@ -69,7 +70,7 @@ void Endpoint::LookUpIfOlder(Duration age, Instant now) {
   looking_up_ = true;
   looked_up_at_ = now;
   // A lookup cannot be cancelled, so nothing ever waits for this thread.
-  std::thread([self = shared_from_this()] { self->Adopt(LookUp(self->host_)); }).detach();
+  RunDetached([self = shared_from_this()] { self->Adopt(LookUp(self->host_)); });
 }
 
 void Endpoint::Adopt(const std::vector<std::string>& found) {

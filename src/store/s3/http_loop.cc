@@ -10,7 +10,7 @@
 #include "base/counter.h"
 #include "base/future.h"
 #include "base/quick_resends.h"
-#include "base/short_slices.h"
+#include "base/threads.h"
 
 namespace varve {
 namespace {
@@ -335,7 +335,7 @@ Timestamp HttpLoop::WallTime() const {
 void HttpLoop::Run(const std::stop_token& stop) {
   const Enter enter(*this);
   pthread_setname_np(pthread_self(), urgent_ ? "store-log" : "store");
-  if (urgent_) AskForShortSlices();
+  if (urgent_) GoAheadOfOtherThreads();
   poller_.Serve(multi_);
   while (!stop.stop_requested()) {
     RunCallbacks();

@@ -158,6 +158,7 @@ def test_checkpoint_work_runs_at_a_lower_priority(start_cluster):
         (task / "comm").read_text().strip(): os.getpriority(os.PRIO_PROCESS, int(task.name))
         for task in tasks.iterdir()
     }
-    assert niceness["serving-0"] == niceness["protocol"]
+    assert niceness["serving-0"] == os.getpriority(os.PRIO_PROCESS, 0)
+    assert niceness["proofs"] == niceness["protocol"] <= niceness["serving-0"]
     for thread in ("flush", "compaction"):
-        assert niceness[thread] > niceness["protocol"] or niceness[thread] == 19
+        assert niceness[thread] > niceness["serving-0"] or niceness[thread] == 19

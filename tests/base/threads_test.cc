@@ -1,9 +1,10 @@
-#include "base/short_slices.h"
+#include "base/threads.h"
 
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <fstream>
+#include <future>
 #include <optional>
 #include <thread>
 
@@ -21,19 +22,24 @@ std::optional<int64_t> SliceNanoseconds() {
   return std::nullopt;
 }
 
-TEST(ShortSlices, KeepTheNicenessThatAnOperatorGave) {
+bool MayHaveNiceness(int niceness) {
+  return std::async(std::launch::async, setpriority, PRIO_PROCESS, 0, niceness).get() == 0;
+}
+
+TEST(GoingAhead, CountsFromTheNicenessThatAnOperatorGave) {
   std::thread([] {
-    const int niceness = nice(1);
-    AskForShortSlices();
-    EXPECT_EQ(getpriority(PRIO_PROCESS, 0), niceness);
+    const int given = nice(1);
+    const int expected = MayHaveNiceness(given - 10) ? std::max(given - 10, -20) : given;
+    GoAheadOfOtherThreads();
+    EXPECT_EQ(getpriority(PRIO_PROCESS, 0), expected);
   }).join();
 }
 
-TEST(ShortSlices, AreOnlyForTheThreadThatAsks) {
+TEST(GoingAhead, ShortensOnlyTheSliceOfTheThreadThatAsks) {
   const std::optional<int64_t> usual = SliceNanoseconds();
   std::optional<int64_t> asked;
   std::thread([&] {
-    AskForShortSlices();
+    GoAheadOfOtherThreads();
     asked = SliceNanoseconds();
   }).join();
   EXPECT_EQ(SliceNanoseconds(), usual);
