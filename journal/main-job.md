@@ -5,7 +5,7 @@
 The project starts from a customer, not a benchmark: 40 million shipments in about 3 TB, 16 nodes, 350,000 reads
 and 25,000 writes a second, and long scans while checkpoints are adopted. Its three failures appear only
 when all of that happens at once. So the main job is all of it at once, with every answer checked.
-`docs/benchmark.md` defines it.
+[The method](benchmark-in-full.md) defines it.
 
 ## Reading the numbers
 

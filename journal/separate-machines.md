@@ -1,6 +1,6 @@
 # Separate machines
 
-What only showed with one node on each machine. `docs/machines.md` has the current figures, and [the last section](#the-runs-that-followed) those of that time.
+What only showed with one node on each machine. [Running on separate machines](running-on-separate-machines.md) has the current figures, and [the last section](#the-runs-that-followed) those of that time.
 Each figure below is from one run, on 4-core nodes unless it says otherwise.
 
 ## Cache fills starved the log
@@ -269,7 +269,7 @@ were 40 million rows but only 20,000 documents, for want of disk. The run is fro
 | Documents | 3,750 | 15 | 78 | 188 | 1,326 | The same |
 
 The reads' p99 was 32 in the median second and 283 in the worst, against a limit of 7.5. None of the 63
-million answers and scanned rows that were judged was wrong. A driver judges only [its own keys](../docs/benchmark.md#a-running-cluster-from-several-machines)
+million answers and scanned rows that were judged was wrong. A driver judges only [its own keys](benchmark-in-full.md#a-running-cluster-from-several-machines)
 exactly, and the others' for their bytes and order. Six scans of 10 million rows each kept their pace of 90 s, across 7 to 10 pickups. Varve used
 1.4 cores on the leader and 1.0 to 1.3 on a follower, and the tunnels 0.6 to 0.7 more. The store took 430
 creates and 390 gets a second.

@@ -124,7 +124,7 @@ confirm small batches as they come, which a panel that syncs the log would do, o
 
 ## Far, at full size
 
-0.4.0 and f13b6b73 ran in turn on a quiet machine, three times each, with 40 million rows and 2 GiB of disk cache a node, for 75 s. [Performance](../docs/performance.md#a-store-25-ms-away) has the commands.
+0.4.0 and f13b6b73 ran in turn on a quiet machine, three times each, with 40 million rows and 2 GiB of disk cache a node, for 75 s. [Performance](figures-at-f1ebd51d.md#a-store-25-ms-away) has the commands.
 Each had its own defaults: `NOTAFTER` and no deputies, against `MAXTS` and two. No answer was wrong. **Both overloaded the machine, and the newer build failed more:** 1.0 to 1.4 million requests, against 0.02 to 0.4 million.
 Its leader changed 2, 3 and 3 times, and that of 0.4.0 never. All six runs are void, since 1% of requests left the generator 0.9 to 3.2 s late or more. The waits include that.
 
@@ -189,7 +189,7 @@ The first guess was that a get which loses to a late peer is dropped with its co
 ## Far, at full size, at 35d57a81
 
 Since 3d1d9db4, the flood is fixed, the log and proofs have short slices, and ranges have [owners](owners.md). The two ran in turn on a quiet machine, three times each, with 40 million rows and default settings, for 75 s.
-[Performance](../docs/performance.md#a-store-25-ms-away) has the commands. The newer build's reads had a p99 of 23, 19 and 51, and 55, 63 and 115 in the worst second. No answer was wrong. **Nothing fails now, and the lead stays put, but the peak is not held.**
+[Performance](figures-at-f1ebd51d.md#a-store-25-ms-away) has the commands. The newer build's reads had a p99 of 23, 19 and 51, and 55, 63 and 115 in the worst second. No answer was wrong. **Nothing fails now, and the lead stays put, but the peak is not held.**
 No run parted the changes, so the gain is of all together. Where a cell has three figures, they are the runs in order. A thread's figure is the median run's.
 
 | | The limit, and how it is counted | 3d1d9db4 | 35d57a81 | Times the limit, in the median run |
@@ -299,7 +299,7 @@ The log's threads got half the time that they take without clients, and moved 11
 2. Have a leader step down when it has long been short of CPU and a follower is not.
 3. Run the last build and this one in turn, on machines whose floor is steady, and with two serving threads beside four.
 
-**Power cuts.** With `durability deputies`, at half the peak, the leader, then all seats, then all nodes lost their unsynced writes. [Separate machines](../docs/machines.md#power-cuts) has the times. Each time the seats held one or two records that the store lacked, and none was lost.
+**Power cuts.** With `durability deputies`, at half the peak, the leader, then all seats, then all nodes lost their unsynced writes. [Separate machines](running-on-separate-machines.md#power-cuts) has the times. Each time the seats held one or two records that the store lacked, and none was lost.
 No machine rebooted, so the wait of 32 s after a reboot was not tried, and the store was not cut. Requests failed between the cuts too: 3.3 million in all, 1.5 million of them on the starved machine above.
 
 ## A carrier's load on one machine
@@ -328,7 +328,7 @@ The generator waited for cores about as long as it ran, or longer, so most of th
 ## Near and far, at full size, at f1ebd51d
 
 d3e9ee37 and f1ebd51d ran far in turn on a quiet machine, three times each, with 40 million rows and default settings, for 75 s. Then the newer ran near, once, for five minutes.
-[Performance](../docs/performance.md#method) has the commands and each run's waits. No answer was wrong, nothing failed, and the lead stayed put. **Far, the reads' p99 fell from 22 to 36 ms to 13 to 15, but the peak is held neither far nor near.**
+[Performance](figures-at-f1ebd51d.md#method) has the commands and each run's waits. No answer was wrong, nothing failed, and the lead stayed put. **Far, the reads' p99 fell from 22 to 36 ms to 13 to 15, but the peak is held neither far nor near.**
 No run parted the changes, so the gain is of all together. [Previews](previews.md#what-each-change-gains) has each by itself. There was no time for `durability deputies`. A thread's figure is the median of its runs.
 
 | | The limit, and how it is counted | Far, d3e9ee37 | Far, f1ebd51d | Near, f1ebd51d | Times the limit: far, near |

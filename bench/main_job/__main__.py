@@ -1,4 +1,4 @@
-"""Runs `varve bench harrowgate` for each figure in docs/performance.md, with a line for each run.
+"""Runs `varve bench harrowgate` on a directory under several loads, with a line for each run.
 
 The first run loads the store, and the others reuse it. Waits are p50/p99/p99.9/longest, in ms.
 Exits with 1 if an answer was wrong or a run broke down.

@@ -1,4 +1,6 @@
-# Varve beside its peers
+# The comparison with peers, before 0.2.0
+
+This has the method, the peers' settings and the first figures. [The manual](../docs/performance.md) has the current ones.
 
 `bench/compare` builds Varve and a load generator, installs Valkey, Kvrocks, PostgreSQL, MongoDB and
 etcd from Debian and conda-forge, and runs them in turn on one machine. It needs `micromamba` and at
@@ -10,10 +12,10 @@ These are from an otherwise idle 32-core virtual machine (AMD EPYC), whose host 
 1 million rows. No answer was wrong in any run. **The runs last 2 s, and there are only three of each.**
 Varve's worst run was within 13% of its median, except in pipelined reads (21%) and the scan of keys
 (23%). So a gap of a few percent, between two systems or to a target, does not show which is ahead.
-The commit measured predates the [windows on writes](flow-control.md), which may slow pipelined writes, and the present
-read path. [The journal](../journal/holding-the-peak.md#beside-valkey) has a later comparison with Valkey alone.
+The commit measured predates the windows on writes, which may slow pipelined writes, and the present
+read path. [The journal](holding-the-peak.md#beside-valkey) has a later comparison with Valkey alone.
 Varve trusted its clocks in both. The script now gives it the default settings, with which `LATEST` reads with 7% writes ran at
-[1.2 to 1.5 times Valkey's rate](../journal/fresh-reads.md#a-distant-store-and-valkey).
+[1.2 to 1.5 times Valkey's rate](fresh-reads.md#a-distant-store-and-valkey).
 
 ```
 bench/compare --seconds 2      # at commit ebd2d63; 14 minutes
@@ -71,7 +73,7 @@ run, as a share of what the target needs. The two paces are extrapolated from 1 
 | One scan, keys only | the pace of 10 million rows in 2 s | 5.00M | 113% (87%) | met |
 
 The misses are all in unpipelined reads, where about four fifths of a node's time is the kernel's.
-[The journal](../journal/read-path.md#what-is-still-missed) has the profile.
+[The journal](read-path.md#what-is-still-missed) has the profile.
 
 ## How it measures
 
@@ -84,10 +86,10 @@ The misses are all in unpipelined reads, where about four fifths of a node's tim
 | Reads | Sent to the two followers. Reads at a timestamp, and scans, ask for the end of the load, after later writes. |
 | Writes | Varve: `UPDATE ... IFVERSION`, sent to all three nodes. Peers: plain writes, sent to the leader. |
 | 7% writes | Readers and as many writers, either of which is held back to keep the share. The rate counts both. Varve reads at `RECENT`, which is the nearest to what the peers' followers give. |
-| Loop | Closed: a connection sends one request, or 16 if pipelined, and waits for the answers. So these are peak rates. [The main job](benchmark.md) measures waits. |
+| Loop | Closed: a connection sends one request, or 16 if pipelined, and waits for the answers. So these are peak rates. [The main job](benchmark-in-full.md) measures waits. |
 | Connections | One for scans and 256 for durable writes. Otherwise the first round tries 16 to 1,024 and keeps each system's best. |
 | Generator | One C++ program that speaks each wire protocol over the same sockets, so no client library slows one system more than another. |
-| Ceiling | The server of [the floor](benchmark.md#the-floor), which only replies: one receive and one send for each batch. |
+| Ceiling | The server of [the floor](benchmark-in-full.md#the-floor), which only replies: one receive and one send for each batch. |
 
 Every answer is checked, and one error or wrong answer ends the comparison. A value must be byte for
 byte one that was written to that key. A `LATEST` read must be no older than the last acknowledged

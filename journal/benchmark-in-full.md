@@ -1,4 +1,6 @@
-# The benchmark
+# The benchmark, in full
+
+This is the whole method of the main benchmark. [The manual](../docs/performance.md) has the short form, and the current figures.
 
 `varve bench harrowgate` runs the main job: point reads, conditional writes at every node and long
 pinned scans, all at once, while checkpoints are published, adopted and pruned. It checks every
@@ -31,8 +33,8 @@ status row plus its documents. `--profile whole-records` measures the literal re
 | | Default | Options |
 | --- | --- | --- |
 | Cluster | 16 nodes, a checkpoint every 30 s, 60 s of retention, a 1 s lease, and two deputies if the store is on S3 | `--nodes`, `--checkpoint-interval`, `--retention`, `--lease`, `--deputies`, `--durability`, `--node-threads` |
-| Clocks | [Not trusted](operations.md#virtual-machines), as on any node by default | `--trust-clock` |
-| Store | A directory | `--store s3://bucket/prefix`, [`--store-delay`, `--store-tail`](command-line.md#serve) |
+| Clocks | [Not trusted](../docs/operations.md#virtual-machines), as on any node by default | `--trust-clock` |
+| Store | A directory | `--store s3://bucket/prefix`, [`--store-delay`, `--store-tail`](../docs/command-line.md#serve) |
 | Caches | 1 GiB of memory a node. No disk cache: on one machine the page cache does that job. | `--cache-memory`, `--cache-disk` |
 | Rows | 40 million `shipment/...` keys, with JSON of 200 to 1,200 bytes, mean 600 | `--rows`, `--seed` |
 | Documents | `document/...` keys, with 4 KB to 1 MB of noise, mean 75 KB. One for every 100 rows, or fewer if they would fill over a quarter of the disk that the rows leave. | `--documents` |
@@ -52,7 +54,7 @@ threads are at most 40% of the cores. Each keeps to as few nodes as it can, and 
 With `--avoid-leader`, the node that leads at the start is asked only for `INFO`, and the others share
 its part. That stays so if another node takes the lead.
 
-If the tables outgrow the disk caches, it sends reads and scans to their keys' [owners](owners.md), as Varve's clients do. Unlike them it still gives the
+If the tables outgrow the disk caches, it sends reads and scans to their keys' owners, as Varve's clients do. Unlike them it still gives the
 leader its even part, unrouted. The report gives the share of reads that were routed, and what the nodes fetched from each other. `--no-route` sends every
 read to the next node in turn, as a Redis client behind a balancer would.
 
@@ -200,7 +202,7 @@ Headline      system=floor verdict=held p50_ms=0.79 p99_ms=1.49 p99_9_ms=2.65 wo
 | `waits`, `waits_on_other_nodes` | Rate, p50, p99, p99.9, longest and failures, for each kind of request |
 | `worst_second`, `worst_second_on_a_node`, `read_p99_ms_by_second` | The reads' p99 by second |
 | `seconds_within_limit` | How many seconds had that p99 within the limit, and their share. It changes no verdict. |
-| `slow_turn_ms_by_second` | The nodes' [slow turns](operations.md#slow-turns) together, by cause. `bench/seconds.py REPORT` lists the worst seconds with their causes, and `--plot FILE` draws waits and memory over time. |
+| `slow_turn_ms_by_second` | The nodes' [slow turns](../docs/operations.md) together, by cause. `bench/seconds.py REPORT` lists the worst seconds with their causes, and `--plot FILE` draws waits and memory over time. |
 | `stolen_cores` | Time that a virtual machine's host gave to others, by second, from `/proc/stat` on the driver's machine. Merged, each second has the most that any driver saw. It changes no verdict. |
 | `follower_us_per_request`, `node_cores` | All the followers' CPU time, divided by the reads and writes sent to them; all nodes' cores. The first is `null` for one of several drivers, until merged. |
 | `pickup_seconds`, `other_seconds` | Its median and its worst, over the seconds in which any node picked up a checkpoint, and over the rest |
@@ -215,7 +217,7 @@ Headline      system=floor verdict=held p50_ms=0.79 p99_ms=1.49 p99_9_ms=2.65 wo
 | `scenario`, `setting`, `load_s` | The options; the hardware, the store and whether the data fitted in the caches, to quote with any figure |
 | `measurements` | Only from one of several drivers: its histograms, packed for `--merge` |
 
-[Performance](performance.md) has the figures, and the script that repeats them.
+[Performance](../docs/performance.md) has the figures, and the script that repeats them.
 
 ## Where the time goes
 

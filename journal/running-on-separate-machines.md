@@ -1,6 +1,6 @@
-# Separate machines
+# Running on separate machines, and the figures at 8473f81c
 
-How to run [the benchmark](benchmark.md) with one node on each machine, and what it measured. **In the last run, on sixteen crowded virtual machines of 4 cores, Varve did not carry the peak:**
+How to run [the benchmark](benchmark-in-full.md) with one node on each machine, and what it measured. **In the last run, on sixteen crowded virtual machines of 4 cores, Varve did not carry the peak:**
 58% of writes failed. No answer was wrong, and [power cuts](#power-cuts) lost no acknowledged write.
 
 ## Running it
@@ -14,7 +14,7 @@ export VARVE_STORE=s3://freight/run1 VARVE_PASSWORD_FILE=/etc/varve/password
 
 | On | Run | It |
 | --- | --- | --- |
-| The store's host | `store 0.0.0.0:9000 /srv/minio freight` | Starts MinIO with [the settings that it needs](stores.md#which-stores-are-safe) |
+| The store's host | `store 0.0.0.0:9000 /srv/minio freight` | Starts MinIO with [the settings that it needs](../docs/stores.md#which-stores-are-safe) |
 | Some hosts, then another | `measure_network.py listen db2`, `measure_network.py measure db2 db3` | Times idle round trips and bulk sends |
 | Every load host at once | `measure_network.py offer --rate 26786 --connections 143 db1 db2 ...` | Times a bare echo at that host's share of the job's rate |
 | A node's host | `measure-store freight` | Times bare creates and gets |
@@ -41,13 +41,13 @@ Their traffic ran through tunnels that took over a core of each node, and their 
 | Writes that failed | None | 60% | 35%. In the first minute, 3%. |
 | Wrong answers | | None in 52 million | None in 50 million |
 
-**Keep clients off the leader,** as Varve's own clients and [`/readyz/follower`](operations.md#watching) do. With a sixteenth of the reads on its machine, its threads waited for a core three to six times as long as they ran.
+**Keep clients off the leader,** as Varve's own clients and [`/readyz/follower`](../docs/operations.md) do. With a sixteenth of the reads on its machine, its threads waited for a core three to six times as long as they ran.
 **Give it cores that are its own.** After the first minute of the last column, its host took about two thirds of its time. It kept the lead for another 80 s, and writes were refused meanwhile.
-[The journal](../journal/where-the-time-goes.md#sixteen-machines-again-with-owners) shows who waited for what.
+[The journal](where-the-time-goes.md#sixteen-machines-again-with-owners) shows who waited for what.
 
 ## Power cuts
 
-The same cluster with [`durability deputies`](durability.md), at half the peak. Four nodes had a `--log-dir`, and the others `--never-lead`. A cut killed the node and dropped that directory's unsynced writes, with no reboot. The node was started 4 s later.
+The same cluster with `durability deputies`, at half the peak. Four nodes had a `--log-dir`, and the others `--never-lead`. A cut killed the node and dropped that directory's unsynced writes, with no reboot. The node was started 4 s later.
 Each was tried once. **None of 45 million answers was wrong, and the final scan found every acknowledged write.**
 
 | Cut | A new leader, from the cut | The writes that the store lacked came from |
@@ -58,5 +58,5 @@ Each was tried once. **None of 45 million answers was wrong, and the final scan 
 
 ## Older builds
 
-[Builds from before 0.2.0](../journal/separate-machines.md#the-runs-that-followed), with trusted clocks, quieter nodes of 5 cores and disks that held all the tables, carried the peak for five minutes with a read p99 of 48 ms.
+[Builds from before 0.2.0](separate-machines.md#the-runs-that-followed), with trusted clocks, quieter nodes of 5 cores and disks that held all the tables, carried the peak for five minutes with a read p99 of 48 ms.
 That page also has 64 nodes, cold starts and partitions, none of which has been run again.

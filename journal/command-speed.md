@@ -7,7 +7,7 @@ bench/commands/run --size 0.5 --redis valkey-server --postgres /usr/lib/postgres
 It starts three nodes over a directory, each with one serving thread and no disk cache, and sends a
 follower one request at a time. It prints about 200 cases: each command, subcommand and main call of the
 Python client, with rows in ingest and in a checkpoint. Rows have random keys and 40 to 240 bytes, and
-are new for each seed. A wrong answer stops it. `bench` and `demo` are [timed elsewhere](performance.md).
+are new for each seed. A wrong answer stops it. `bench` and `demo` are [timed elsewhere](../docs/performance.md).
 
 The yardsticks are one Valkey 9.1 that syncs each write, one PostgreSQL 15 with a primary key, the bare
 disk, and Varve's own simpler form of the same work. Neither peer replicates. Plain reads are at `RECENT`.
@@ -18,7 +18,7 @@ The figures are milliseconds: the median of three runs, and the worst in bracket
 They are from a 32-core EPYC with other work on it, at a load average of 20 to 40, so **trust only ratios
 of about 2 and over**. Rows are in a checkpoint. The writes ran on 12 cores, at commit 8dd785c. The other
 groups ran three at a time on 3 to 6 cores each, at dfab027. Both commits predate the
-[windows on writes](flow-control.md), and a starting node's wait to catch up.
+windows on writes, and a starting node's wait to catch up.
 
 ## Reads
 
@@ -33,7 +33,7 @@ groups ran three at a time on 3 to 6 cores each, at dfab027. Both commits predat
 | `SCAN` of 250,000 with a glob † | 104 (117) | Valkey | 183 | 4 |
 | `RANGE REV` of 250,000 † | 232 (251) | Forwards | 166 | 4 |
 | `DIGEST` of 250,000 † | 106 (109) | `RANGE` | 166 | 2 |
-| `RANGE` over 500,000 [deletes](commands.md#deleted-rows), in one later run | 0.55 | Before the deletes | 113 | 0.1 |
+| `RANGE` over 500,000 [deletes](../docs/commands.md), in one later run | 0.55 | Before the deletes | 113 | 0.1 |
 | The first page behind 300,000 deletes, in one later run | 1.2 | Behind none | 0.9 | |
 | `GETAT` among 250,000 versions | 0.05 (0.13) | One version | 0.03 | 0.6 |
 | `HISTORY` of 50,000 | 27 (42) | Valkey's `LRANGE` | 24 | 10 |
@@ -46,7 +46,7 @@ groups ran three at a time on 3 to 6 cores each, at dfab027. Both commits predat
 
 `--groups distant_rows distant_values` scans from a new node with empty caches and one serving thread. *Far* is 30 ms:
 `--store-delay` for the store, and a proxy with no limit on bandwidth for the node. These are milliseconds, from one run
-on 12 cores of the same busy machine. The node [reads ahead](stores.md#reading-ahead-for-scans).
+on 12 cores of the same busy machine. The node [reads ahead](../docs/stores.md).
 
 | Case | Neither far | Store far | Node far | Both far |
 | --- | --- | --- | --- | --- |
@@ -81,7 +81,7 @@ held up the bystander's `LATEST` reads for 10 to 45 ms, and an import for up to 
 
 **The last two cases take 50 commits, one after another.**
 
-- Transactions that [only set and delete](redis.md#pipelined-transactions) take as long as pipelined `COMMIT`s.
+- Transactions that [only set and delete](../docs/redis.md) take as long as pipelined `COMMIT`s.
 - For any other `EXEC`, and `GETDEL`, `DELIFEQ`, `SET ... GET` and `SET ... IFEQ`, use more connections, or `COMMIT`
   with `CHECK`.
 - For reads between writes, leave `READONLY` off. At `LATEST`, the 50 pairs took 4.3 (6.9) ms in nine
