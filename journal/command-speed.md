@@ -46,7 +46,7 @@ windows on writes, and a starting node's wait to catch up.
 
 `--groups distant_rows distant_values` scans from a new node with empty caches and one serving thread. *Far* is 30 ms:
 `--store-delay` for the store, and a proxy with no limit on bandwidth for the node. These are milliseconds, from one run
-on 12 cores of the same busy machine. The node [reads ahead](../docs/stores.md).
+on 12 cores of the same busy machine. The node [reads ahead](scan-read-ahead.md).
 
 | Case | Neither far | Store far | Node far | Both far |
 | --- | --- | --- | --- | --- |

@@ -115,7 +115,7 @@ on large data and by the p99, are `ProofTuning::spacing_per_follower` and the sp
 ## A distant store, and Valkey
 
 A read waits for the next question, the next look, and then one look. With four looks in the time of one, the second wait was an eighth of a get. There are now 16, which costs
-four times the requests ([sizing](../docs/sizing.md#requests-and-the-bill)). These runs had a tenth of the peak, 200,000 rows and disk caches, and lasted 5 s.
+four times the requests ([sizing](sizing.md#requests-and-the-bill)). These runs had a tenth of the peak, 200,000 rows and disk caches, and lasted 5 s.
 
 | | `LATEST`: p50 | p99 | Reads of the past: p50 | p99 |
 | --- | --- | --- | --- | --- |

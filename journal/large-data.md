@@ -1,6 +1,6 @@
 # Large data
 
-`docs/sizing.md` has the results of `bench/scale/run`. This is what those runs changed, and what they
+[Sizing](sizing.md) has the results of `bench/scale/run`. This is what those runs changed, and what they
 left open. All but the bandwidth figures are from a busy machine, and are bytes and counts.
 
 ## The store under overwrites

@@ -307,7 +307,7 @@ No machine rebooted, so the wait of 32 s after a reboot was not tried, and the s
 How much of a million reads and 100,000 writes a second do 32 cores carry, when each of 16 nodes caches a tenth, and what breaks first? That needs a machine with nothing else on it.
 
 **The 100 million rows were not run.** They need 46 GB of disk and about 80 of memory, and the machine had 24 and 64. So this is `bench/scale/run carrier --size 0.3`, once, at 8473f81c: 30 million rows, loaded in 113 s, and 0.9 GB of disk cache for each node.
-A node's 1 GiB of memory is then as large as its disk, which flatters it. Each step was timed for 45 s, which cannot show that tables stay level. No answer was wrong. [Sizing](../docs/sizing.md#a-carriers-load) has the rates and waits.
+A node's 1 GiB of memory is then as large as its disk, which flatters it. Each step was timed for 45 s, which cannot show that tables stay level. No answer was wrong. [Sizing](sizing.md#a-carriers-load) has the rates and waits.
 
 | Reads and writes offered, in thousands | 250, 25 | 500, 50 | 100, 100 | 1,000, 100 |
 | --- | --- | --- | --- | --- |

@@ -20,6 +20,6 @@ A request is now queued as an exact copy, in a deque.
 | The same with `GET`s | 546 MiB | 414 MiB |
 | The same with values of just over 16 KiB, which the allocator rounds up most | 610 MiB | 580 MiB |
 
-What remains is the allocator's rounding and its spare memory, which [the manual](../../docs/sizing.md#memory-for-clients) now states.
+What remains is the allocator's rounding and its spare memory, which [the entry on sizing](../sizing.md#memory-for-clients) states.
 
 Test: `test_queued_commands_take_about_what_is_counted` in `tests/e2e/limits/test_read_memory.py`.
