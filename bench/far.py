@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs `varve bench harrowgate` on build/blob_server, with a median delay of 25 ms and a p99 of 100.
+"""Runs `varve bench harrowgate` on build/blob_server, whose delay has a p50 of 25 ms, p99 of 100.
 
 The load and the final check have no delay. Other options go to the benchmark. The store keeps its
 objects in memory, so the full size needs about 100 GiB. docs/performance.md has the results.

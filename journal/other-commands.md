@@ -1,7 +1,7 @@
 # The other commands and tools
 
 Only the main job's requests had been timed. `bench/commands/run` now times the rest beside yardsticks.
-[The table of figures](command-speed.md) has the method and today's figures.
+[The table of figures](command-speed.md) has the method and the results.
 
 "Before" is 7107831 and "after" is dfab027, which has other speed work too. They ran alternately, three
 times each, at `--size 0.5`. Figures are medians in milliseconds, with the worst in brackets. One round had
