@@ -66,7 +66,7 @@ class Takeover {
       co_return Error{
           ErrorCode::kInvalid,
           "the store was last used in another place, so this may be a copy, and nothing was "
-          "changed. To clone a cluster, use `varve backup` and `varve restore`. If you have moved "
+          "changed. To clone a cluster, use `varve clone`. If you have moved "
           "the store, and no node will use the old one again, run `varve takeover "
           "--store-has-moved`"};
     }

@@ -140,7 +140,7 @@ void Follower::RefuseOtherStore() {
   node_.shared.environment.on_fatal(MakeError(
       ErrorCode::kInvalid,
       "{} uses another store, and one of the two is a copy. Give all nodes "
-      "the same --store. To clone a cluster, use `varve backup` and `varve restore`. If you have "
+      "the same --store. To clone a cluster, use `varve clone`. If you have "
       "moved the store, put it back or renamed its machine, and no node will use another copy "
       "again, run `varve takeover --store-has-moved` on this one",
       leader.empty() ? "this cluster" : fmt::format("the last leader, at {},", leader)));
