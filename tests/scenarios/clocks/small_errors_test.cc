@@ -54,6 +54,14 @@ TEST_F(LoneClock, RefusesShortDeadlinesUntilAFastStoreIsSetRight) {
   EXPECT_EQ(book(5s), "OK");
 }
 
+TEST_F(LoneClock, OpenBugRefusesShortDeadlinesIfTheStoreIsFast) {
+  TestNode& node = StartBehindTheStore(30s);
+  cluster_.RunFor(2min);
+  Commit commit = Write(OpKind::kPut, "k", "booked");
+  commit.not_after = node.Now() + 5s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Outcome(node.Submit(commit)), "OK"), "OVERLOADED");
+}
+
 TEST_F(LoneClock, RefusesAFarDeadlineThatPassedInAFreeze) {
   TestNode& node = StartBehindTheStore(0s);
   Commit commit = Write(OpKind::kPut, "k", "late");

@@ -3,6 +3,8 @@
 #include <list>
 #include <map>
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/scenarios/clocks/exact_dates.h"
 #include "tests/scenarios/crowd.h"
 
@@ -118,6 +120,15 @@ TEST_P(NeverConfirmed, OnlyTheDatesUntilTheNextLeaderAreRefusedIfEveryNodeRestar
   EXPECT_EQ(node.Get("k", When::Date(led)), "new");
   EXPECT_EQ(node.Get("k", When::Ago(TrueDate() - date)), "old");
   EXPECT_EQ(node.Get("k", When::Ago(TrueDate() - led - 100ms)), "new");
+}
+
+TEST_P(NeverConfirmed, OpenBugRefusesTheDatesUntilTheNextLeader) {
+  cluster_.store().conditions().dates = StoreDates::kExact;
+  TestNode& node = AddNodes(GetParam());
+  const Timestamp date = LandUnheard([this] { cluster_.CutPower(); });
+  RestartAll(cluster_);
+  cluster_.RunFor(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.Get("k", When::Date(date)), "old"), "ERR");
 }
 
 TEST_F(ExactDates, AreRefusedThroughAStallThatDeputiesOutlast) {

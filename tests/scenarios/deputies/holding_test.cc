@@ -1,5 +1,7 @@
 // How a durable panel confirms writes ahead of the store, and when it leaves that to the store
 // (H1 to H5).
+#include <gtest/gtest-spi.h>
+
 #include "cluster/replica/proofs.h"
 #include "log/deputation.h"
 #include "tests/scenarios/deputies/durable_stories.h"
@@ -103,6 +105,21 @@ TEST_F(Holding, AFollowerWhoseDiskFailsGivesWayToOneThatKeepsALog) {
   AwaitDurablePanel();
   EXPECT_THAT(others_, testing::Contains(&failed));
   EXPECT_LT(TimeToWrite(other()), kStoreTime / 2);
+}
+
+TEST_F(Holding, OpenBugKeepsALeaderWhoseDiskHasFailed) {
+  leader().seat_drive().conditions().failing = true;
+  other().Put("k", "new");
+  cluster_.RunFor(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(TimeToWrite(other()), kStoreTime / 2), "TimeToWrite");
+}
+
+TEST_F(Holding, OpenBugKeepsASeatWhoseDiskIsSlow) {
+  deputy(0).seat_drive().conditions().most_latency = 400ms;
+  WorldTime longest{};
+  for (int i = 0; i < 1'000; ++i) TimeToWrite(other());
+  for (int i = 0; i < 10; ++i) longest = std::max(longest, TimeToWrite(other()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, kStoreTime / 2), "longest");
 }
 
 TEST_F(Holding, WithTooFewLogsTheStoreConfirmsAndDeputiesStillVouch) {

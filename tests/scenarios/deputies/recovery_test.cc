@@ -1,4 +1,6 @@
 // How a successor gets the writes that only a durable panel's seats hold (H6 to H9).
+#include <gtest/gtest-spi.h>
+
 #include "admin/verify.h"
 #include "cluster/takeover.h"
 #include "log/deputation.h"
@@ -310,6 +312,50 @@ TEST_F(Recovering, AnEmptyDiskIsNoAnswerButATakeoverKeepsWhatTheOthersHave) {
   ASSERT_EQ(Outcome(gone), "OK");
   EXPECT_GT(gone->value().lost.value().from, last);
   ExpectNothingLost();
+}
+
+TEST_F(Recovering, OpenBugNeedsATakeoverIfOneSeatComesBackEmpty) {
+  WriteATail();
+  CutPanelsPower();
+  LoseDisk(deputy(0));
+  StartAll();
+  cluster_.RunFor(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(AnyLeads()), "AnyLeads");
+}
+
+// The leader's disk has every acknowledged write.
+TEST_F(Recovering, OpenBugNeedsATakeoverIfADamagedSeatIsAheadOfTheOthers) {
+  HoldRecords();
+  cluster_.RunFor(300ms);
+  const SeatDrive::Image whole = leader().seat_drive().synced();
+  const SeatDrive::Image behind = deputy(0).seat_drive().synced();
+  deputy(0).seat_drive().conditions().most_latency = 1h;
+  std::vector<Pending<Result<Receipt>>> writes;
+  for (int i = 0; i < 3; ++i, cluster_.RunFor(30ms)) {
+    writes.push_back(leader().SubmitAsync(Write(OpKind::kPut, Shipment(i), "v")));
+  }
+  ASSERT_TRUE(std::ranges::none_of(writes, &Pending<Result<Receipt>>::ready));
+  CutPanelsPower();
+  KillOthers();
+  deputy(0).seat_drive().conditions() = {};
+  leader().seat_drive().Replace(whole);
+  deputy(0).seat_drive().Replace(behind);
+  deputy(1).seat_drive().LeaveGaps(1);
+  StartAll();
+  const std::string log = CaptureLog([this] { cluster_.RunFor(1min); });
+  EXPECT_THAT(log, HasSubstr("shows writes that no seat has whole"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(AnyLeads()), "AnyLeads");
+}
+
+TEST_F(Recovering, OpenBugRefusesAnAgeThatEndsInTheOutage) {
+  WriteATail();
+  CutPanelsPower();
+  KillOthers();
+  cluster_.RunFor(20s);
+  StartAll();
+  cluster_.Put("k", "new");
+  cluster_.RunFor(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(other().Get("k", When::Ago(10s)), "old"), "ERR");
 }
 
 TEST_F(Recovering, ALostTailIsRefusedForGoodAndNodesThatShowedItExit) {

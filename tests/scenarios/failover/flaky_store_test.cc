@@ -1,4 +1,6 @@
 // A store that stalls or throttles a share of every node's requests.
+#include <gtest/gtest-spi.h>
+
 #include "tests/scenarios/crowd.h"
 
 namespace varve::sim {
@@ -31,6 +33,17 @@ TEST(FlakyStore, WithASlowTailDeposesNoLeaderAndFailsNoWrite) {
     EXPECT_GT(minute.writes["OK"], 5900) << "seed " << seed;
     EXPECT_EQ(minute.writes.size(), 1) << "seed " << seed;
   }
+}
+
+// A directory's slow requests get no copies.
+TEST(FlakyStore, OpenBugDeposesALeaderForOneSlowRequestThatGetsNoCopy) {
+  TestCluster cluster({.node = {.trust_clock = false}});
+  const int64_t epoch = EpochOf(cluster.leader());
+  SimStore::Trap slow(cluster.store(), Creates("log/", cluster.leader(), 1), Fate::kHold);
+  cluster.RunFor(5s);
+  slow.Release();
+  cluster.RunFor(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(EpochOf(cluster.leader()), epoch), "EpochOf");
 }
 
 TEST(FlakyStore, ThatThrottlesHalfOfAllRequestsDeposesNoLeader) {

@@ -1,6 +1,8 @@
 // Indexes. The simulator's runs compare their lookups with its model; these show what they cost.
 #include <map>
 
+#include <gtest/gtest-spi.h>
+
 #include "layers/filter/filter.h"
 #include "tests/scenarios/stories.h"
 
@@ -209,6 +211,35 @@ TEST_F(Indexes, RowsThatTheStoreHidesForAWhileLeaveNoEntry) {
   cluster_.MoveHorizonPast(moved + 25s);
   cluster_.Cycle(2);
   EXPECT_EQ(Entries(), 100);
+}
+
+TEST_F(Indexes, OpenBugStepOverEveryRowThatHasPassedThroughAValue) {
+  Create();
+  AwaitReady();
+  TestNode& node = cluster_.AddNode({.storage = {.page_steps = 100}});
+  Load(2'000);
+  cluster_.Cycle();
+  Load(2'000, 0, OpKind::kDel);
+  cluster_.Cycle();
+  const uint64_t before = cluster_.times_reached("index.page_served");
+  EXPECT_THAT(node.Scan({}, Where("=", "3")), IsEmpty());
+  const uint64_t pages = cluster_.times_reached("index.page_served") - before;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pages, 1), "pages");
+}
+
+TEST_F(Indexes, OpenBugHoldUpCheckpointsWhileAnOldRowIsLost) {
+  Load(100);
+  Create();
+  AwaitReady();
+  for (const TableInfo& table : tree().row_runs.at(0).tables) {
+    cluster_.store().Remove(ObjectName(ObjectKind::kTable, table.id));
+  }
+  RestartAll(cluster_);
+  const Timestamp moved = Load(100, 1);
+  ASSERT_EQ(Outcome(cluster_.leader().Submit(CutNow{})), "OK");
+  cluster_.RunFor(1min);
+  const Timestamp cut = cluster_.leader().view()->checkpoint->cut_ts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(cut, moved), "moved");
 }
 
 TEST_F(Indexes, ALostValueStopsNoFlushAndFailsLookupsAsItFailsScans) {

@@ -1,6 +1,8 @@
 // `varve clone` beside a cluster that goes on overwriting, compacting and collecting.
 #include "admin/clone/clone.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "admin/offline_tree.h"
 #include "admin/verify.h"
 #include "catalog/clone_hold.h"
@@ -176,6 +178,28 @@ TEST(CloneHold, OutlastsItsLifetimeAndAChangeOfLeaderAndThenTheRoomComesBack) {
   ASSERT_EQ(Outcome(cloning.Finish()), "OK");
   for (const std::string& table : tables) WaitUntilCollected(cluster, table);
   EXPECT_EQ(cloning.Contents(), cluster.Expected(at));
+}
+
+TEST(CloneHold, OpenBugKeepsTablesThatNoLaterCloneNeeds) {
+  TestCluster cluster;
+  Churn(cluster, 100);
+  cluster.Cycle();
+  const std::string table = cluster.store().Names("tables/").at(0);
+  const std::unique_ptr<Store> store = cluster.store().Connect(cluster.outside());
+  std::deque<CloneHold> holds;
+  for (int clone = 0; clone < 3; ++clone) {
+    TaskScope scope;
+    ASSERT_EQ(Outcome(Pending(cluster, Start(scope, holds.emplace_back(*store).Take())).get()),
+              "OK");
+    if (holds.size() > 1) holds.pop_front();
+    ReplaceEverything(cluster);
+    cluster.RunFor(2 * kHoldLifetime);
+    CollectWithoutStragglers(cluster);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.store().Read(table).has_value()), "table");
+  holds.clear();
+  cluster.RunFor(kHoldLifetime);
+  WaitUntilCollected(cluster, table);
 }
 
 TEST(CloneHold, LapsesOnceItsProcessStopsAndThatThenMakesNothing) {

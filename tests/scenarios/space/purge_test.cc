@@ -1,6 +1,8 @@
 // PURGE, checked by searching every byte of the store and of the nodes' disks.
 #include <set>
 
+#include <gtest/gtest-spi.h>
+
 #include "catalog/clone_hold.h"
 #include "layers/filter/filter.h"
 #include "tests/scenarios/stories.h"
@@ -226,6 +228,17 @@ TEST_F(Purging, RewritesOnlyTheTablesOfItsRangeAndNoBlobOfOtherKeys) {
   EXPECT_LE(std::ranges::count_if(tables, [&](auto& name) { return !cluster_.store().Read(name); }),
             3);
   EXPECT_EQ(cluster_.times_reached("blob.drain_started"), 0);
+}
+
+TEST_F(Purging, OpenBugRewritesTheBlobsOfOtherKeys) {
+  Load(0, 10 * kKeys);
+  const std::vector<std::string> blobs = cluster_.store().Names("blobs/");
+  for (const int number : {100, 1'000, 2'000}) cluster_.Delete(Customer(number));
+  LetRetentionPass();
+  ASSERT_EQ(Outcome(Purge(100)), "OK");
+  const auto rewritten =
+      std::ranges::count_if(blobs, [&](auto& name) { return !cluster_.store().Read(name); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rewritten, 1), "rewritten");
 }
 
 TEST_F(Purging, NamesThePinOrCursorThatKeepsAVersionInItsRangeAndNoOther) {

@@ -1,4 +1,6 @@
 // Keys that expire.
+#include <gtest/gtest-spi.h>
+
 #include "layers/snapshot.h"
 #include "layers/timer.h"
 #include "tests/scenarios/stories.h"
@@ -251,6 +253,32 @@ TEST_F(Expiring, ABlobWhoseTicketHasClosedGainsNoPointer) {
   pause.Release();
   EXPECT_EQ(Outcome(renewal.get()), "UNAVAILABLE");
   EXPECT_EQ(cluster_.follower().Submit(Renew(1h, "k"))->number, 1);
+}
+
+TEST_F(Expiring, OpenBugRefusesARenewalThatALargeValueOvertakes) {
+  cluster_.RunFor(10s);
+  cluster_.Put("k", "small");
+  Pause pause("write.observed");
+  auto renewal = cluster_.follower().SubmitAsync(Renew(1h, "k"));
+  pause.WaitUntilReached();
+  cluster_.Put("k", Large('l'));
+  cluster_.RunFor(500ms);
+  cluster_.Cycle();
+  pause.Release();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Outcome(renewal.get()), "OK"), "UNAVAILABLE");
+}
+
+TEST_F(Expiring, OpenBugDeletesNoKeyAfterOneWhoseTableIsLost) {
+  Commits(PutFor(1min, "lost"));
+  cluster_.Cycle();
+  const ObjectId table =
+      cluster_.leader().view()->checkpoint->manifest().tree.row_runs.at(0).tables.at(0).id;
+  cluster_.store().Remove(ObjectName(ObjectKind::kTable, table));
+  RestartAll(cluster_);
+  Commits(PutFor(2min, "sound"));
+  cluster_.RunFor(3min);
+  EXPECT_EQ(cluster_.follower().Get("sound"), kAbsent);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Holds("sound")), "Holds");
 }
 
 class ExpiringWithShortHistory : public Expiring {
