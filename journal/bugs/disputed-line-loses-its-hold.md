@@ -28,6 +28,6 @@ so its successor saw no leap, and took its word.
 | The same by the batch's own record | It missed the seed. |
 | **The leader says so,** by listing the batch as confirmed late with a delay of zero | Chosen. Release 0.4.0 takes that for a prompt batch, as it did before. |
 
-A leader that lives on dates the batch by its monotonic clock, so a freeze during a dispute is still a [known limit](../../docs/known-issues.md#clocks-are-wrong-together-or-a-write-was-under-way) there.
+A leader that lives on dates the batch by its monotonic clock, so a freeze during a dispute is still a [known limit](open.md#clocks-are-wrong-together-or-a-write-was-under-way) there.
 
 **Tests.** `Dispute.KeepsALateCommitHidden...` in `tests/time`, which both fail without the fix, and `Dispute.LeavesASuccessorInDoubt...`.

@@ -18,4 +18,4 @@ its first root, and the store let another candidate's fence replace the record. 
 the twin may not be synced, so the candidate waits for room.
 
 **Tests.** `OverwrittenRecord.IsNotLostIfItsAdopterFoundTheStoreFull` and `TwinInAFullStore.TakesItsRoomFromTheReserve`.
-`TwinInAFullStore.OpenBugHoldsUpTheElectionIfTheReserveIsGoneToo` shows the cost, and is expected to fail.
+`TwinInAFullStore.OpenBugHoldsUpTheElectionIfTheReserveIsGoneToo` showed the cost, until sealed epochs replaced the twins.

@@ -39,7 +39,7 @@ In `model/lease.pml`, a confirmation now replaces the lease. All four variants h
 That is about a second, where it was the whole lease. No safe fix is known, since the candidate cannot tell that leader from one on a slow store.
 
 **Tests.** `StretchedLease.IsGivenUpOnAStoreThatIsQuickAgain` and `SoIsTheDefaultLeaseOnAStoreThatMayMisplace`. `GivingUpALease.ServesNothingStale` loses the reply to each record in turn.
-`StretchedLease.OpenBugHoldsUpAFailoverJustAfterTheStalls` is expected to fail.
+`StretchedLease.OpenBugHoldsUpAFailoverJustAfterTheStalls` showed what was left, until sealed epochs removed it.
 
 A tester of the fix found no stale `LATEST` read among 670,000, in 151 trials on MinIO. The model has two records in flight and the code four. Given four, and the code's
 loop over them, it held in that tester's run too.
