@@ -5,12 +5,6 @@ A C++ test whose name has `OpenBug` passes only while the bug's assertion fails.
 
 ## Bugs
 
-### A wrong answer
-
-| What you would see | What to do | The test that is expected to fail |
-| --- | --- | --- |
-| [An indexed `RANGE` left out a row, once](indexed-range-missed-a-row.md) | Write the condition with `>=` and `<=`. | None: not reproduced |
-
 ### The cluster stops
 
 | What you would see | What to do | The test that is expected to fail |

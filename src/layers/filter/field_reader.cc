@@ -212,7 +212,13 @@ class Handler {
 
 }  // namespace
 
-class FieldReader::Parser : public boost::json::basic_parser<Handler> {
+// Boost's parser takes a pointer to itself to mean that it has failed. So no value may end where it
+// begins, as one in the allocation just before it would. This lies between them.
+struct ParserMargin {
+  char unused = 0;
+};
+
+class FieldReader::Parser : ParserMargin, public boost::json::basic_parser<Handler> {
  public:
   explicit Parser(std::span<const Wanted> wanted) : basic_parser(Options(), wanted) {}
 
