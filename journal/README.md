@@ -14,6 +14,8 @@ describes it as it is now.
 - [How other engines pin, adopt and retire checkpoints](prior-art.md)
 - [Why the source is divided as it is](source-layout.md)
 - [Seams for expiry, indexes and other features](seams.md)
+- [The rules, with every clause](rules-in-full.md)
+- [The short manual](the-short-manual.md)
 
 ## The log and leadership
 
@@ -158,6 +160,16 @@ describes it as it is now.
 - [What the fixes of 0.2.0 cost in speed](cost-of-fixes.md)
 - [The main job on default settings, against 0.2.0](main-job-on-defaults.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The benchmark, in full](benchmark-in-full.md)
+- [The speed of each command and tool](command-speed.md)
+- [The comparison with peers, before 0.2.0](comparison-before-0.2.0.md)
+- [Beside the peers, on default settings](peers-on-defaults.md)
+- [What holds up reads at a far pickup](far-pickups.md)
+- [The page of figures, as it stood at f1ebd51d](figures-at-f1ebd51d.md)
+- [Running on separate machines, and the figures at 8473f81c](running-on-separate-machines.md)
+- [A leader that is short of CPU](starved-leader.md)
+- [The runs behind the sizes](sizing.md)
+- [The bill](the-bill.md)
 
 ## Testing
 

@@ -1,11 +1,11 @@
 # Bugs
 
 One file for each bug: who found it, how it showed, its cause, its fix and its test. The finders, such as "the independent review of
-the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for the fixes of 0.2.0 together.
+the log", were models. [What is open](open.md) lists each open bug with its test. [The cost in speed](../cost-of-fixes.md) was measured for the fixes of 0.2.0 together.
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
-| [Owners stocked at 0.5 MB/s when ranges began behind a backlog](ranges-begin-behind-a-stale-queue.md) | open | time. An owner lacked its tables for minutes, so its readers went to the store. |
+| [The loss of one owner swamps a small store, and its zone refuses reads](lost-owner-swamps-a-small-store.md) | open | refusals on nodes that no fault struck, for 10 to 15 s. No answer was wrong. |
 | [Fresh seeds that fail since the durable panel](seeds-after-the-durable-panel.md) | mostly fixed. Six rare refusals are open. | none yet |
 | [Ages across a recovered tail were refused, and the clocks were blamed](recovered-tail-blames-the-clocks.md) | the error is fixed. The refusal stays, as a limit of `durability deputies`. | none |
 | [Just after a stall of the store, an age gets ERR though the clocks are right](ages-refused-after-a-stall.md) | open | none yet |
@@ -409,8 +409,11 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [`import` dropped rows and quotes from printed tables](printed-tables-misread.md) | gone. Printed tables are now refused. | cells in such a table are no longer unquoted |
 | [`import` misread some printed tables](printed-tables-still-misread.md) | gone. Printed tables are now refused. | none |
 | [A copy whose `cluster` has the same inode number becomes a second cluster](copy-with-the-same-inode-forks.md) | fixed | moving a store's files into another folder needs one `varve takeover --store-has-moved`. Renaming the folder does not. |
+| [A process crashed as it began to look up a name](crash-in-detach.md) | fixed | a crash of a node or a tool. No answer was wrong. |
 | [After a leap of the clocks and a handover, the horizon trailed too far](doubt-holds-the-horizon-at-a-handover.md) | fixed before its release | none |
 | [Deletes of expired keys took room in the leader's queue](expired-keys-fill-the-queue.md) | fixed | none |
+| [A filter left out a row whose value lay just before its parser in memory](filter-misses-a-neighbour-of-its-parser.md) | fixed before its release | none |
+| [`backup --follow` made no room in a full store, and `--list` printed a span backwards](follower-stays-full.md) | fixed before its release | none |
 | [Held batches overflowed each new link, and the lead kept moving](held-batches-overflow-a-new-link.md) | fixed before its release | none |
 | [After a stall and a leap of the clocks, ages were too old](joined-line-delays-ages.md) | fixed | none |
 | [A lasting dispute carried a failover's doubt along, and every age was refused](joined-lines-renew-a-doubt.md) | fixed | none |
@@ -421,6 +424,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [MinIO behind a proxy that hides its name was taken for a safe store](proxy-hides-minio.md) | fixed | Every S3 server but Amazon's needs `VARVE_S3_SYNCS=yes`, and gets MinIO's extra create after a 412. |
 | [A proxy that dropped one header hid a bucket's versioning, and acknowledged writes were lost](proxy-hides-versioning.md) | fixed, unless versioning is turned on between two trials behind such a proxy | one more request in each trial on any S3 server but Amazon's. A key for MinIO needs `s3:GetBucketVersioning`. A bucket whose versioning is on, but leaves out the store's prefix, is refused too. |
 | [A long purge was taken for a stuck leader, for ever](purge-handover-loop.md) | fixed | none |
+| [`PURGE` left a key in indexes and timers, and values in a `--log-dir`](purge-leaves-keys-and-tails.md) | fixed before its release | `PURGE` reads the keys of all timers, and of the indexes' tables that have ended entries. Each node with a `--log-dir` reads and zeroes it, and takes no batch meanwhile. |
 | [After a purge of the package, a new install never started](purge-leaves-old-cluster.md) | fixed | none |
 | [`PURGE` said `OK`, and left a large value beside a shared one](purge-misses-a-value-beside-a-shared-one.md) | fixed before its release | a purge of a range that may have had large values reads every table of pointers once more |
 | [A nearly full store keeps its reserve from a purge](purge-never-gets-the-reserve.md) | fixed | a spell of `FULL` lasts until the next flush, and after any job the next step, fit beside the reserve, and the leader writes that much more filler to find out |
@@ -449,6 +453,7 @@ the log", were models. [The cost in speed](../cost-of-fixes.md) was measured for
 | [A store that a quick load filled stays full](quick-load-leaves-store-full.md) | fixed | a burst of large values raises the budget of background writes at once |
 | [A write that timed out within 0.5 s replaced a newer one](quick-timeout-write-lands-on-newer.md) | fixed, but for a timeout under 0.1 s and a proxy that takes the replies, which no server can see | after a late half-close, writes wait for a round trip. Those that were uploading or looking up a key, or behind one that was, get `LAGGING`, as in 0.2.0. Those that were queued for the leader get `OVERLOADED`. |
 | [A restored cluster with no new rows was refused after 0.1.0 had backed it up](quiet-restored-cluster-refused.md) | fixed | none |
+| [Owners stocked at 0.5 MB/s when ranges began behind a backlog](ranges-begin-behind-a-stale-queue.md) | fixed | none |
 | [A follower waited for a locked record that lay beyond the seal](read-ahead-waits-beyond-a-seal.md) | fixed | none |
 | [A read-only drive in MinIO stopped every node's service for good](read-only-drive-stops-service.md) | fixed | A node whose key may read but not create now warns every 2 s, and does not exit. |
 | [A read at a thaw missed an overdue write that was judged just after it](read-passes-a-write-judged-after-a-thaw.md) | fixed | none while no write is overdue. One that is now holds up the fresh reads that came after its arrival, and not only those after its verdict. |
