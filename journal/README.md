@@ -199,3 +199,4 @@ describes it as it is now.
 - [A review of the feed, expiry, counters and filters](review-of-four-features.md)
 - [A model-made review of previews, tails and compaction on owners](review-of-previews.md)
 - [A model-made review of clones, backups, revert, indexes and PURGE](review-of-clones-and-backups.md)
+- [The reviewers' cases, run again](outside-cases.md)
