@@ -15,6 +15,9 @@ from audit.recorder.client import World
 from audit.recorder.cluster import Cluster
 from audit.recorder.wire import Command
 
+# The manual sets PURGE no time limit. This only ends a run in which one hangs.
+_LONGEST_PURGE = 600
+
 
 class Reverter(Meddler, User):
     pause = 1.5
@@ -60,7 +63,7 @@ class Purger(Committer):
     """Writes random bytes, which no compression hides, and looks for them in the files."""
 
     pause = 0.2
-    patiences = (60,)
+    patiences = (_LONGEST_PURGE,)
 
     def __init__(self, world: World, cluster: Cluster) -> None:
         super().__init__(world, "purger")
@@ -77,8 +80,7 @@ class Purger(Committer):
         since = time.monotonic()
         if self.rng.random() < 0.3:
             self.ask("PURGE", "PREFIX", names.ALL)
-        if not wait_for(lambda: not error_word(self.ask("PURGE", "PREFIX", prefix)), every=0.3):
-            raise TimeoutError(f"PURGE of {prefix} kept failing")
+        self._purge(prefix)
         after = _holders([secret], self._store | self._disks)
         self.world.journal.event("purge", since=since, before=before, after=after)
         self._purged.append(secret)
@@ -88,9 +90,16 @@ class Purger(Committer):
         self.insist("CHECKPOINT")
         wait_for(lambda: not _holders(self._purged, self._disks), 30, every=1)
         left = _holders(self._purged, self._disks)
-        wait_for(lambda: not error_word(self.ask("PURGE", "PREFIX", names.SECRETS)), every=0.3)
+        self._purge(names.SECRETS)
         left |= _holders(self._purged, self._store)
         self.world.journal.event("purged", secrets=len(self._purged), left=left)
+
+    def _purge(self, prefix: str) -> None:
+        def purged() -> bool:
+            return not error_word(self.ask("PURGE", "PREFIX", prefix))
+
+        if not wait_for(purged, _LONGEST_PURGE, every=0.3):
+            raise TimeoutError(f"PURGE of {prefix} kept failing")
 
     def _bury(self, prefix: str, secret: bytes) -> None:
         """Values of two sizes end in three ways, beside two that live on. The horizon passes."""

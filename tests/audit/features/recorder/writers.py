@@ -63,7 +63,9 @@ class Committer(Client):
         kept = [field for field in fields if self.rng.random() < 0.8]
         text = "{" + ",".join([*kept, f'"u":{json.dumps(self.unique())}']) + "}"
         text += self.rng.choices(["", "x"], [30, 1])[0]
-        value = (text + " " * self.rng.choices([0, 300, 5000], [80, 17, 3])[0]).encode()
+        # A value that just fills its allocation ends where the next object begins.
+        sizes = [0, 32 * self.rng.randint(3, 16), 5000]
+        value = text.encode().ljust(self.rng.choices(sizes, [70, 27, 3])[0])
         if "…" in abridge(value):
             self.world.journal.event("document", value=abridge(value), text=text)
         return value
