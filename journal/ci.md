@@ -245,3 +245,22 @@ So the product was right: no record will name that mark again, and the next epoc
 The failover and the reads that follow show, as before, that no latch in use was lost. With such a latch planted, the old wait never ends and the new one does.
 
 The first guesses were wrong: that a write reached the bare drive before its format did, or that a first pass tripped over a delete and a second then succeeded. The new wait covers the second too.
+
+### Hunting the next one
+
+The cluster tests were then run with 14 to 28 workers on seven cores, beside other work: two or three times as crowded as in CI.
+
+| Run | Outcome |
+| --- | --- |
+| The tests of backups from the feed, clones, reverts, indexes, purges, previews and the feed, 8 times | All 416 passed |
+| The tests of drives in turn, 6 times, and the mended one 120 times more | All passed |
+| All but the longest few, on a directory | No failure by chance |
+| All but the longest two, on MinIO | Three failed, below |
+
+| What failed | Cause | Change |
+| --- | --- | --- |
+| A clone at the date of its leader's death was refused | That is [the documented cost](dates-in-doubt.md) of a write in doubt, so the test asked for more than is promised. | A date that a node has served must clone. The last date must clone, or get that one refusal. |
+| `MGET` in a crowd of large reads lacked a row | The set-up sent 12 MB in two pipelines, read no reply, and killed the node. With the replies checked, 1 run of 56 had 321 writes time out, and none lacked an acknowledged row. That the missing row was such a write is inferred. | The set-up sends 200 writes at a time, and checks each reply. |
+| `EXISTS` in that crowd got `UNAVAILABLE` | A starved MinIO, as in three earlier runs at loads of 250 and more | None. It is why the tests on MinIO run in the second, quieter wave. |
+
+The schedule is unchanged. The first wave uses about 26 cores and the second 12, but moving the lint to the second would put it beside the tests on MinIO, which are the ones that suffer.

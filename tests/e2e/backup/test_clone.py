@@ -15,10 +15,14 @@ from load import writing
 LARGE = 20_000
 
 
+def timestamp_of(done):
+    assert done.returncode == 0, done.stderr
+    return int(re.search(r"at timestamp (\d+)", done.stdout)[1])
+
+
 def clone(source, to, *options):
     """Gives the timestamp that it cloned."""
-    made = varve("clone", "--store", source, "--to", to, *options)
-    return int(re.search(r"at timestamp (\d+)", made.stdout)[1])
+    return timestamp_of(varve("clone", "--store", source, "--to", to, *options))
 
 
 def refusal(source, to, *options):
@@ -100,21 +104,33 @@ def test_keys_expire_in_a_clone_as_they_would_have_then(start_cluster, new_store
         assert own.call("GET", ends) is None
 
 
+def date_now():
+    return datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
 def test_under_load_while_leaders_die(start_cluster, new_store):
     source = start_cluster(checkpoint_interval="200ms")
     made = []
+
+    def served_date():
+        source.leader().call("GETAT", date := date_now(), "k")
+        return date
+
     with writing(source.nodes) as acknowledged:
-        for at in ("LATEST", "a write", "a date"):
+        for at in ("LATEST", "a write", "a served date", "the last date"):
             count = len(acknowledged)
             wait_until(lambda count=count: len(acknowledged) > count + 50, "writes")
             least = max(acknowledged) if at == "LATEST" else acknowledged[count]
-            date = datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
-            when = {"LATEST": at, "a write": least, "a date": date}[at]
+            date = wait_until(served_date) if at == "a served date" else date_now()
+            when = {"LATEST": at, "a write": least}.get(at, date)
             leader = source.leader()
             leader.kill()
             store = new_store()
-            made.append((store, clone(source.store, store, "--at", when)))
-            assert made[-1][1] >= least
+            done = varve("clone", "--store", source.store, "--to", store, "--at", when, check=False)
+            # A busy leader dies with a write in doubt, which may cost the dates since it landed.
+            if at != "the last date" or "what had been written at that date" not in done.stderr:
+                made.append((store, timestamp_of(done)))
+                assert made[-1][1] >= least
             leader.start()
     for store, ts in made:
         own = start_cluster(nodes=1, store=store).nodes[0]

@@ -83,9 +83,12 @@ def read_large_value(db):
 def test_a_crowd_of_large_reads_is_served_within_the_budget(start_node, connect, read):
     node = start_node(client_buffers="64MiB", cache_memory="16MiB")
     db = connect(node)
-    db.pipeline(*(("SET", key, value) for key, value in ROWS.items()))
-    db.pipeline(*(("SET", "history", value) for value in VALUES))
-    db.pipeline(("SET", "large", b"".join(VALUES)), ["CHECKPOINT"])
+    writes = [("SET", *row) for row in ROWS.items()] + [("SET", "history", v) for v in VALUES]
+    # In one pipeline, the last writes could time out behind the first.
+    for first in range(0, len(writes), 200):
+        assert db.pipeline(*writes[first : first + 200]) == ["OK"] * 200
+    assert db("SET", "large", b"".join(VALUES)) == "OK"
+    node.call("CHECKPOINT")
     node.restart()
     before = peak_mib(node)
     with ThreadPoolExecutor(CLIENTS) as pool:
