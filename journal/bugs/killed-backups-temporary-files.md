@@ -14,3 +14,12 @@ Cost: the backup that meets the full store still fails, and each create that doe
 which take no lock, and failed their backups. On NFS without locks, nodes would have done the same to each other.
 
 **Test.** `test_a_killed_backups_temporary_file_fails_one_backup_at_most` in `tests/e2e/space/test_no_room.py`
+
+## In a cluster whose nodes keep restarting
+
+The model-made audit of features, seed 5109 at cdc4f304, restarted every node more often than once a minute. A killed leader's half-written table then kept a purged value for two minutes and six `PURGE`s.
+
+Now each sweep also removes what is a minute older than a file that its process has created since the last sweep. That costs no request, and a tool that only reads has no such date.
+If the file system's clock is stepped a minute ahead, a file that is being written may be removed, and its writer starts again.
+
+**Test.** `TemporaryFiles.ThatAreAMinuteOldAreRemovedByANewProcessOnceItWrites`

@@ -36,6 +36,18 @@ TEST_F(TemporaryFiles, AreRemovedAfterAMinuteWhateverTheirTimes) {
   EXPECT_FALSE(fs::exists(past) || fs::exists(future));
 }
 
+TEST_F(TemporaryFiles, ThatAreAMinuteOldAreRemovedByANewProcessOnceItWrites) {
+  const fs::path old = NewFile(2min);
+  const fs::path live = NewFile(-1h);
+  Directory store(*File::OpenDirectory(directory_.path(), false));
+  store.Tidy(now_);
+  EXPECT_TRUE(fs::exists(old));
+  ASSERT_TRUE(store.Create("first", "bytes", Lane::kLog).ok());
+  store.Tidy(now_ + 5s);
+  EXPECT_FALSE(fs::exists(old));
+  EXPECT_TRUE(fs::exists(live));
+}
+
 TEST_F(TemporaryFiles, StayWhileTheyChange) {
   const fs::path file = NewFile(1h);
   for (int write = 0; write < 10; ++write) {

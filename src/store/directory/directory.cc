@@ -124,7 +124,9 @@ Status Directory::Create(const std::string& name, std::string_view bytes, Lane l
   for (int attempt = 1;; ++attempt) {
     const Duration asked_at = StoreClock::Uptime();
     ASSIGN_OR_RETURN(const Staging::Temporary temporary, staging_.Create());
-    SetClock(asked_at, temporary.file.Stat());
+    const Result<struct stat> stamped = temporary.file.Stat();
+    SetClock(asked_at, stamped);
+    if (stamped.ok()) staging_.NoteDate(*stamped);
     Status placed = WriteDurably(temporary.file, bytes, lane, pace);
     if (placed.ok() && marked) placed = SetNameInDoubt(temporary.file, true);
     if (placed.ok()) placed = Publish(temporary.name, name);

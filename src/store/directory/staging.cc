@@ -18,6 +18,10 @@ constexpr uint64_t kFilesPerFolder = 512;
 constexpr Duration kAbandonedAfter = 60s;
 constexpr Duration kSweepInterval = 5s;
 
+bool IsOld(time_t modified, time_t date) {
+  return std::chrono::seconds(date - modified) >= kAbandonedAfter;
+}
+
 uint64_t RandomStart() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
@@ -72,19 +76,19 @@ void Staging::Tidy(Instant now) {
   if (now < swept_at_ + kSweepInterval) return;
   swept_at_ = now;
   const Sightings earlier = std::exchange(sightings_, {});
+  // It counts only once, since that clock may be set back.
+  const time_t date = date_.exchange(0);
   Sweep(kTop, [&](const State& state) {
     const auto seen = earlier.find(state);
     const Instant since = sightings_[state] = seen == earlier.end() ? now : seen->second;
-    return now >= since + kAbandonedAfter;
+    return now >= since + kAbandonedAfter || IsOld(state.second, date);
   });
 }
 
 void Staging::RemoveOld() const {
   const Result<struct stat> now = Touch();
   if (!now.ok()) return;
-  Sweep(kTop, [&](const State& state) {
-    return std::chrono::seconds(now->st_mtime - state.second) >= kAbandonedAfter;
-  });
+  Sweep(kTop, [&](const State& state) { return IsOld(state.second, now->st_mtime); });
 }
 
 // The store may be someone's own directory, given by mistake, so this takes only names like ours.

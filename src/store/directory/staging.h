@@ -36,8 +36,11 @@ class Staging {
   // Has the file system stamp the top folder with its date.
   Result<struct stat> Touch() const;
 
-  // Removes what these calls have seen unchanged for a minute, whichever process made it. A file's
-  // time is compared only with its earlier time, so wall clocks may be wrong. One thread calls.
+  // Gives the next sweep the file system's date, from a file that it has just stamped.
+  void NoteDate(const struct stat& stamped) { date_ = stamped.st_mtime; }
+
+  // Removes what these calls have seen unchanged for a minute, or is a minute older than that date,
+  // whichever process made it. It uses no node's wall clock. One thread calls.
   void Tidy(Instant now);
   // For a full store that no process watches for so long, as one of backups. Removes what is
   // a minute old by the file system's own clock.
@@ -53,6 +56,7 @@ class Staging {
   const File& root_;
   const StoreOwner owner_{root_};
   std::atomic<uint64_t> next_;
+  std::atomic<time_t> date_ = 0;
   Instant swept_at_ = kLongAgo;
   Sightings sightings_;
 };
