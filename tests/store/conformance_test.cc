@@ -20,6 +20,13 @@ class Conformance : public testing::TestWithParam<std::string> {
     store_ = std::make_unique<BlockingStore>(StoreOptions{.url = url_});
   }
 
+  // A second copy of a slow create may land after a delete, and bring the object back.
+  void SendNoCopiesOfCreates() {
+    StoreOptions options{.url = url_};
+    options.tuning.hedged_bytes = 0;
+    store_ = std::make_unique<BlockingStore>(options);
+  }
+
   Variable any_disk_{"VARVE_ACCEPT_NO_JOURNAL", "yes"};
   TemporaryDirectory directory_;
   std::string url_ = "file://" + directory_.path();
@@ -111,6 +118,7 @@ TEST_P(Conformance, RangesAreCutAtTheEndOfTheObject) {
 }
 
 TEST_P(Conformance, MissingAndDeletedObjectsAreNotFound) {
+  SendNoCopiesOfCreates();
   EXPECT_TRUE(store_->Get("roots/1").Is(ErrorCode::kNotFound));
   ASSERT_TRUE(store_->Create("tables/a", "bytes").ok());
   ASSERT_EQ(store_->Text("tables/a", {.size = 2}), "by");
@@ -135,6 +143,7 @@ TEST_P(Conformance, ListingIsOrderedAndStartsAfterAName) {
 }
 
 TEST_P(Conformance, ListingsAndDeletesSpanPages) {
+  SendNoCopiesOfCreates();
   std::vector<std::string> names;
   std::vector<Future<Status>> creates;
   for (int slot = 0; slot < 1100; ++slot) {
@@ -151,6 +160,7 @@ TEST_P(Conformance, ListingsAndDeletesSpanPages) {
 }
 
 TEST_P(Conformance, TrialPassesAndLeavesNothing) {
+  SendNoCopiesOfCreates();
   EXPECT_EQ(Message(store_->TryOut()), "OK");
   EXPECT_THAT(store_->Names(""), IsEmpty());
 }
