@@ -1,5 +1,5 @@
 # Which of the Makefile's targets share the machine in CI, and who yields. See journal/ci.md.
-# There are three phases: the builds, the timed stages, and all the rest.
+# There are four phases: the builds, the timed stages, those that wait on clocks, and the rest.
 
 SCHEDULED := yes
 include Makefile
@@ -9,7 +9,7 @@ BUILDS := build-release build-check build-asan build-tsan build-fuzz previous-re
 TIMED := steady-pipelines audit-directory audit-s3 audit-deputies faults-directory faults-s3
 # These mostly wait, on real clocks, and need a core at once when they wake.
 PROMPT := e2e-directory e2e-s3 e2e-asan e2e-tsan unit-check unit-asan unit-tsan planted-bugs
-# These only compute. The kernel takes a core that runs one of them for idle.
+# These only compute, and would fill the machine under the others.
 PATIENT := simulated-check simulated-asan audit-checker models lint fuzz
 
 # There is memory for two sets of compilers. The large simulation waits for build-check.
@@ -48,9 +48,9 @@ faults-s3: | faults-directory
 large-simulation: | $(TIMED)
 endif
 
-$(PROMPT) $(PATIENT): | $(TIMED)
-$(PATIENT): private PREFIX_COMMAND := chrt --idle 0
-TEST_JOBS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+$(PROMPT): | $(TIMED)
+$(PATIENT): | $(PROMPT)
+TEST_JOBS := $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 # Real clusters fail on a machine that is full, so only two runs of them go at once, and beside
 # those only one run of the unit tests.
 e2e-s3: | e2e-tsan

@@ -264,3 +264,12 @@ The cluster tests were then run with 14 to 28 workers on seven cores, beside oth
 | `EXISTS` in that crowd got `UNAVAILABLE` | A starved MinIO, as in three earlier runs at loads of 250 and more | None. It is why the tests on MinIO run in the second, quieter wave. |
 
 The schedule is unchanged. The first wave uses about 26 cores and the second 12, but moving the lint to the second would put it beside the tests on MinIO, which are the ones that suffer.
+
+### A phase for what only computes
+
+At 527a2706 two tests failed that had passed in every earlier run, both in the first wave of cluster tests, as had the one before. By the stages' own CPU times, that wave asked for 27 of the 32 cores on average,
+and the second for 13. Half of the first was the lint, the simulations, the fuzzers and the models. They ran under `SCHED_IDLE`, but in the tests' own session, whose weight is that of one node.
+They now wait until the tests on real clocks have ended. That the crowd set off these failures is inferred.
+
+One was `Conformance.TrialPassesAndLeavesNothing` on MinIO, which found a probe after the trial had deleted them all. The trial allows for that: the second copy of a slow create can land after the delete.
+It was not reproduced. The three tests of the contract that expect a deleted object to stay away now send each create once, and their assertions are unchanged.
