@@ -107,9 +107,10 @@ TAMPERS: dict[str, dict[str, Tamper]] = {
         "another expiry": cell("feed", -2, 4, 800_000),
     },
     "purges-erase": {
-        "a table": change("purge", after={"store": ["tables/1"]}),
-        "a cache": change("purge", after={"n0-cache": ["units/1"]}),
-        "a cache that came back": change("purged", left={"n0-cache": ["units/1"]}),
+        "a table": change("purge", after={"store": {"tables/1": 1}}),
+        "an old upload": change("purge", after={"store": {".tmp/1": 71}}),
+        "a cache": change("purge", after={"n0-cache": {"units/1": 1}}),
+        "a cache that came back": change("purged", left={"n0-cache": {"units/1": 1}}),
     },
     "users-keep-apart": {
         "a write outside its prefix": change("trespass", reply=70_000),

@@ -88,7 +88,7 @@ class Story:
             rows = [["f/undo/1", "bad", 30_000], ["f/undo/2", "new", 40_000]]
             self._ask(f"rows of {tool}", "RANGE LATEST PREFIX f/undo/", [200_000, None, rows], tool)
         self._note("verified", "verified", code=0)
-        self._note("purge", "purge", before={"store": ["tables/1"]}, after={})
+        self._note("purge", "purge", before={"store": {"tables/1": 1}}, after={})
         self._note("purged", "purged", left={})
         self._note("exit", "exit", node="n0", signal="SIGKILL", code=-9)
         self._note("final", "final", indexes=INDEXES)

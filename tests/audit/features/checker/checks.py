@@ -13,6 +13,8 @@ from audit.record import CLOSED, SILENCE, Event, Request, error_word
 
 Check = Callable[[Model, Verdict], None]
 CHECKS: dict[str, Check] = {}
+# The manual gives a killed node's file "about a minute", which is taken as this many seconds.
+UNFINISHED_UPLOAD = 70
 
 
 def check(function: Check) -> Check:
@@ -199,19 +201,25 @@ def reverts_spare(m: Model, v: Verdict) -> None:
         v.expect(kept, change, "over", last, revert)
 
 
+def _overdue(holders: dict[str, dict[str, float]]) -> list[tuple[str, str]]:
+    return [
+        (place, file)
+        for place, ages in holders.items()
+        for file, age in ages.items()
+        if not (place == "store" and file.startswith(".tmp/") and age < UNFINISHED_UPLOAD)
+    ]
+
+
 @check
 def purges_erase(m: Model, v: Verdict) -> None:
-    """A node that was away is judged only at the end, as are the uploads of a deposed leader."""
+    """A node that was away is judged only at the end."""
     for purge in m.events("purge"):
         faults = _overlapping(m, ("down", "pause", "cut"), purge.since, purge.at)
         away = {node for fault in faults for node in getattr(fault, "nodes", [fault.node])}
-        left = {
-            place: files for place, files in purge.after.items() if place.split("-")[0] not in away
-        }
-        left["store"] = [file for file in left.get("store", []) if not file.startswith(".tmp/")]
-        v.expect(not any(left.values()), left, purge, tested="store" in purge.before)
+        left = [file for place, file in _overdue(purge.after) if place.split("-")[0] not in away]
+        v.expect(not left, left, purge, tested="store" in purge.before)
     for last in m.events("purged"):
-        v.expect(not last.left, last, tested=False)
+        v.expect(not _overdue(last.left), last, tested=False)
 
 
 @check

@@ -128,14 +128,15 @@ class Purger(Committer):
             raise TimeoutError(f"the horizon did not pass {dead}")
 
 
-def _holders(secrets: list[bytes], folders: dict[str, Path]) -> dict[str, list[str]]:
-    """The files of each folder that have any of the secrets."""
-    found: dict[str, list[str]] = {}
+def _holders(secrets: list[bytes], folders: dict[str, Path]) -> dict[str, dict[str, float]]:
+    """The files of each folder that have any of the secrets, with their ages in seconds."""
+    found: dict[str, dict[str, float]] = {}
     for name, folder in folders.items():
         for parent, _, files in os.walk(folder):
             for path in (Path(parent, file) for file in files):
                 with contextlib.suppress(FileNotFoundError):
                     data = path.read_bytes()
                     if any(secret in data for secret in secrets):
-                        found.setdefault(name, []).append(str(path.relative_to(folder)))
+                        age = time.time() - path.stat().st_mtime
+                        found.setdefault(name, {})[str(path.relative_to(folder))] = age
     return found
