@@ -14,7 +14,7 @@ The audit had no check of filters, indexes, `INCRBY` in commits, `clone`, `backu
 
 Each write is a commit with a token and a deadline, and is sent until its fate is known. So the requests alone give every version, sum and expiry. Only `revert`'s writes are taken from the feed, and each is then judged.
 `PURGE` is judged by looking for random bytes in the files of the store, the caches and the log directories, once before it and once after. [The list of promises](../tests/audit/promises.md#features) has the 15 checks.
-`test_features.py` spoils a small made-up record in each of 51 ways, and expects the right check to notice. That showed one check judging a clone where it meant a restore.
+`test_features.py` spoils a small made-up record in each of 52 ways, and expects the right check to notice. That showed one check judging a clone where it meant a restore.
 
 ## What it found
 
@@ -22,11 +22,14 @@ Each write is a commit with a token and a deadline, and is sent until its fate i
 A second run missed a row with no index, at two nodes. Both values had exactly 352 bytes. One node and one client then showed it in seconds: 10 of 2,768 pages were wrong when all values had that size.
 [The bug's entry](bugs/filter-misses-a-neighbour-of-its-parser.md) has the cause, which cdc4f304 fixed. The workload now draws many of its sizes from the multiples of 32.
 
+**`PURGE` could leave a value in a killed node's unfinished upload** for longer than the manual's minute. One was there 114 s and six purges later, while nodes kept restarting. Sweeps now go by the file's age.
+The manual no longer says that a later `PURGE` removes such a file. The check had allowed any of them after each purge and none at the end, and now allows one of under 70 s at both.
+
 No other check of answers failed in any run.
 
 ## Runs of `--features`
 
-All had five nodes, and shared seven cores with other runs, on a machine whose load was 50 to 260.
+All but the last had five nodes. They shared seven cores or four with other runs, on a machine whose load was 50 to 260.
 
 | Seed | Program | Store | Requests | Outcome |
 | --- | --- | --- | --- | --- |
@@ -36,7 +39,14 @@ All had five nodes, and shared seven cores with other runs, on a machine whose l
 | 5104 | dd5d5e05 | MinIO, deputies | 95,447 | Kept |
 | 5105, 5106 | dd5d5e05 | Directory | 81,702 and 88,211 | Kept |
 | 5107 | b32ed074 | MinIO without its syncs, `durability deputies` | 250,964 | **Two pages lacked a row.** The recorder also gave up on a `PURGE` after two waits of 60 s. |
-| 5108 | Before the fix | MinIO, `durability deputies` | | **One page lacked a row,** again of 352 bytes |
+| 5108 | Before cdc4f304 | MinIO, `durability deputies` | 147,063 | **One page lacked a row,** again of 352 bytes |
+| 5109 | cdc4f304 | Directory | 151,598 | **A purged value stayed in `.tmp/`** |
+| 5110 | cdc4f304 | MinIO | 107,774 | Kept |
+| 5111 | cdc4f304 | MinIO without its syncs, `durability deputies` | 79,089 | Kept |
+| 5109 | 7888bb2c | Directory | 51,400 | Kept, but no kill left a purged value in `.tmp/`, so it does not test that fix. |
+| 5112 | 7888bb2c | MinIO without its syncs, deputies, seven nodes with `--fan-out 2` | 87,997 | Kept |
+
+MinIO's syncs were turned off by hand for some runs, so that they would neither wait for the machine's other writers nor slow them. No run cuts power.
 
 In the first runs the pin of a killed `revert` held the horizon for its minute, so few purges ran. The tools now have users of their own, whose pins the recorder ends.
 
