@@ -273,3 +273,12 @@ They now wait until the tests on real clocks have ended. That the crowd set off 
 
 One was `Conformance.TrialPassesAndLeavesNothing` on MinIO, which found a probe after the trial had deleted them all. The trial allows for that: the second copy of a slow create can land after the delete.
 It was not reproduced. The three tests of the contract that expect a deleted object to stay away now send each create once, and their assertions are unchanged.
+
+### A limit from before reads ran ahead
+
+The run at 527a2706 failed `test_unread_replies_do_not_pile_up`: the node held 8.05 MiB, where the test allowed 8. With 8 copies on four cores it did so in 12 of 210 trials, and never held more.
+That is 1.9 MiB of the client's own requests, about 1.1 for the 1,024 reads in flight, and five replies of 1 MiB. Five reads can end together since [a pipeline's reads run ahead](read-memory.md), on up to 10 MiB with each value counted twice.
+The test's limit was a day older than that design, and the test mostly looked before all of it had gathered.
+
+The 8 MiB now leave out the client's requests, so the whole may be 1.9 MiB more. By the code, the rest can reach about 7.6. In return the test waits until a reply has come and the node holds more than those requests, where it could look before any reply was made.
+Holding finished reads back from the reply was weighed and left: it would move the same bytes to another gauge.

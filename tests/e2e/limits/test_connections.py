@@ -203,10 +203,12 @@ def test_unread_replies_do_not_pile_up(start_node, connect):
     node = start_node()
     db = connect(node)
     db("SET", "k", bytes(MIB))
-    db.send(frame("GET", "k") * 100_000)
-    wait_until(lambda: node.info()["varve_buffer_bytes"] > MIB)
+    db.send(requests := frame("GET", "k") * 100_000)
+    assert db.socket.recv(1, socket.MSG_PEEK) == b"$"
+    wait_until(lambda: node.info()["varve_buffer_bytes"] > len(requests))
     assert connect(node)("STRLEN", "k") == MIB
-    assert node.info()["varve_buffer_bytes"] < 8 * MIB
+    # Five reads can end together, behind a reply that is partly sent, and 1,024 wait their turn.
+    assert node.info()["varve_buffer_bytes"] - len(requests) < 8 * MIB
     db.close()
     wait_until(lambda: node.info()["varve_buffer_bytes"] == 0)
 
