@@ -75,3 +75,7 @@ The same machines and the build with the priority, in three zones of five or six
 | All restarted in turn, each as soon as the last took clients | 7.9 | 214,000 | 6,200 |
 
 **Losing one node costs more than losing its whole zone.** That is [an open bug](bugs/lost-owner-swamps-a-small-store.md). The restarts did not wait for `/readyz`, as the manual says to.
+
+## The peak hour under faults
+
+What does the final code do at the peak, in three zones, with faults in the second half? And do the faults keep their promises at a rate that this store can take? That needs the same machines again.
