@@ -27,18 +27,34 @@ LOAD = {
     "length": "5s",
 }
 OWN_CLUSTER = {"nodes": 3, "checkpoint_interval": "500ms", "retention": "4s", "node_threads": 1}
+# A run picks free ports for its own nodes well before they listen, so two that start together can
+# pick the same. APART runs the program with a loopback to itself.
+OWN_NETWORK = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"']
+APART = [*OWN_NETWORK, "sh", BINARY]
 
 
 def arguments(**options):
     return ["bench", "harrowgate", "--json", *flags({**LOAD, **options})]
 
 
-def bench(**options):
-    result = varve(*arguments(**options), check=False)
+def output_of(*command):
+    result = subprocess.run(command, capture_output=True, check=False, text=True, timeout=300)
     assert result.returncode == 0, result.stdout + result.stderr
-    summary = json.loads(result.stdout)
+    return result.stdout
+
+
+def bench(**options):
+    reaches_out = "node" in options or options.get("store", "").startswith("s3:")
+    summary = json.loads(output_of(*([BINARY] if reaches_out else APART), *arguments(**options)))
     assert summary["wrong_answers"] == 0
     return summary
+
+
+def address_of(cluster):
+    """Of a node that lists them all. A run asks once, and a node serves before it is listed."""
+    node = cluster.nodes[0]
+    wait_until(lambda: len(node.call("NODES")) == len(cluster.nodes), "all to join")
+    return node.address
 
 
 def write_reports(directory, summaries):
@@ -158,7 +174,7 @@ def test_two_drivers_share_a_running_cluster_and_find_it_void_without_pickups(
     start_cluster, tmp_path
 ):
     cluster = start_cluster(checkpoint_interval="1h")
-    shared = {"node": cluster.nodes[0].address, "drivers": 2, "seed": 7}
+    shared = {"node": address_of(cluster), "drivers": 2, "seed": 7}
     with concurrent.futures.ThreadPoolExecutor() as pool:
         summaries = list(pool.map(lambda driver: bench(driver=driver, **shared), range(2)))
     for summary in summaries:
@@ -194,7 +210,7 @@ def test_a_fast_scan_is_read_in_strands_that_miss_no_key(steady_cluster):
 
 def test_an_uneven_load_keeps_the_rates_and_can_share_a_few_connections(steady_cluster):
     uneven = {"burst": 4, "busy_node_weight": 4, "shared_connections": True, "connections": 6}
-    command = [BINARY, *arguments(node=steady_cluster.nodes[0].address, scans=0, **uneven)]
+    command = [BINARY, *arguments(node=address_of(steady_cluster), scans=0, **uneven)]
 
     def connections():
         return [node.info()["connected_clients"] for node in steady_cluster.nodes]
@@ -293,7 +309,7 @@ def test_impossible_options_are_refused_by_name(tmp_path, options, complaint):
 
 
 def test_demo_shows_its_three_events_and_cleans_up(tmp_path):
-    shown = varve("demo", "--length=20s", "--cores=1", "--dir", tmp_path).stdout
+    shown = output_of(*APART, "demo", "--length=20s", "--cores=1", "--dir", tmp_path)
     assert max(map(int, re.findall(r"A scan pinned .* across (\d+) pickups", shown))) >= 3
     assert "TOOOLD" in shown
     assert "Another node leads" in shown
@@ -305,7 +321,7 @@ def test_demo_shows_its_three_events_and_cleans_up(tmp_path):
 @pytest.mark.parametrize("moment", ["Ctrl-C ends it early", "scan rows"])
 def test_demo_cleans_up_after_ctrl_c(tmp_path, moment):
     directory, log = tmp_path / "demo", tmp_path / "log"
-    with spawn([BINARY, "demo", "--length=20s", "--cores=1", "--dir", directory], log) as demo:
+    with spawn([*APART, "demo", "--length=20s", "--cores=1", "--dir", directory], log) as demo:
         wait_until(lambda: moment in log.read_text(), "the demo to start")
         demo.send_signal(signal.SIGINT)
         assert demo.wait(PATIENCE) == 2
