@@ -6,7 +6,7 @@ import random
 import zlib
 
 import varve
-from harness import PATIENCE, wait_until
+from harness import PATIENCE, STEADY_LEASE, wait_until
 from harness import varve as run
 from previous_release import PREVIOUS, add_previous, needs_previous, restart, start_previous
 from rig.nodes import BINARY
@@ -47,7 +47,7 @@ def reads_at(node):
 
 
 def test_reads_go_to_owners_and_a_frozen_or_dead_one_costs_only_time(start_cluster):
-    cluster = start_cluster(4, **SMALL_DISK)
+    cluster = start_cluster(4, lease=STEADY_LEASE, **SMALL_DISK)
     load(cluster)
     leader, followers = cluster.leader(), cluster.followers()
     owner_of = owners(followers[0])
