@@ -9,11 +9,13 @@ namespace {
 
 using Response = MockS3::Response;
 
-// Hedges after a short and steady wait, and has the credit for every hedge that a test needs.
+// Hedges after a short and steady wait, and has the credit for every hedge that a test needs. It
+// does not take a pause of this process for a silent address, and so drop all its connections.
 BlockingStore Connect() {
-  return BlockingStore(
-      {.url = "s3://bucket/p",
-       .tuning = {.piece_threads = 1, .hedge = {.first_guess = 1ms, .most_saved = 10'000}}});
+  return BlockingStore({.url = "s3://bucket/p",
+                        .tuning = {.piece_threads = 1,
+                                   .hedge = {.first_guess = 1ms, .most_saved = 10'000},
+                                   .silence = 1h}});
 }
 
 // Holds back the answer to the first request for each name, until `request` has returned.

@@ -432,12 +432,14 @@ TEST(S3, SmallGetsAreServedWhileLargeOnesStall) {
   const MockS3 server([](const MockS3::Request& request) {
     return Response{request.target.ends_with("table") ? Response::kStall : 200};
   });
-  BlockingStore store = Connect();
+  // However long the test takes, no get is sent a second time.
+  BlockingStore store(
+      {.url = "s3://bucket/p", .tuning = {.hedge = {.first_guess = 1h}, .silence = 1h}});
   const auto first = store.async().Get("table", {.size = 1 * kMiB});
   std::vector<Future<Result<Bytes>>> rest;
   while (rest.size() < 200) rest.push_back(store.async().Get("table", {.size = 1 * kMiB}));
   EXPECT_TRUE(store.Get("manifest").ok());
-  EXPECT_LE(server.connections(), 2 + 2 + 1) << "two, their second copies, and the small one";
+  EXPECT_LE(server.connections(), 4 + 1) << "the first window, and the small one";
   EXPECT_FALSE(first.ready());
 }
 
@@ -447,7 +449,8 @@ TEST(S3, RequestsThatStallKeepWithinTheStoresShareOfDescriptors) {
   getrlimit(RLIMIT_NOFILE, &usual);
   const rlimit low{.rlim_cur = 1024, .rlim_max = usual.rlim_max};
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low), 0);
-  BlockingStore store = Connect();
+  // The mock counts closed connections too, so all must not be replaced after a second of silence.
+  BlockingStore store({.url = "s3://bucket/p", .tuning = {.silence = 1h}});
   setrlimit(RLIMIT_NOFILE, &usual);
   std::vector<Future<Result<Bytes>>> gets;
   for (int i = 0; i < 200; ++i) {

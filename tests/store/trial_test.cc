@@ -32,6 +32,12 @@ class Trial : public testing::Test {
     return {200, fmt::format("<ListBucketResult>{}</ListBucketResult>", contents)};
   }
 
+  // The second copy of a slow get may come after the delete.
+  Response Object(const std::string& key) const {
+    if (!objects_.contains(key)) return Response::Failure(404, "NoSuchKey");
+    return {200, objects_.at(key)};
+  }
+
   std::string Verdict() {
     return Verdict([](const Request&, bool exists) { return Honestly(exists); });
   }
@@ -45,7 +51,7 @@ class Trial : public testing::Test {
       if (request.target.ends_with("?versioning=")) {
         return std::exchange(first_versioning_, std::nullopt).value_or(versioning_);
       }
-      if (request.method == "GET") return Response{200, objects_.at(key)};
+      if (request.method == "GET") return Object(key);
       if (request.method == "HEAD") return Response{objects_.contains(key) ? head_status_ : 404};
       if (request.method == "DELETE") return Response{204};
       if (request.method == "POST") {
@@ -66,7 +72,7 @@ class Trial : public testing::Test {
     });
     const Variable syncs("VARVE_S3_SYNCS", said_to_sync_);
     const Variable is_amazon("VARVE_S3_IS_AMAZON", name_ == "AmazonS3" ? said_to_be_amazons_ : "");
-    return Message(BlockingStore({.url = "s3://bucket"}).TryOut());
+    return Message(BlockingStore({.url = "s3://bucket", .tuning = tuning_}).TryOut());
   }
 
   // A create that was slow is sent twice, and its other copy may land after the delete.
@@ -74,6 +80,7 @@ class Trial : public testing::Test {
     for (const auto& [key, bytes] : objects_) EXPECT_THAT(deletes_, HasSubstr(key));
   }
 
+  StoreTuning tuning_;
   std::map<std::string, std::string> objects_;
   Response rules_ = Response::Failure(403, "AccessDenied");
   Response versioning_ = Response::Failure(403, "AccessDenied");
@@ -96,6 +103,8 @@ TEST_F(Trial, RefusesAServerThatRemembersThatANameWasMissing) {
 }
 
 TEST_F(Trial, RefusesAServerThatMisjudgesOneRaceInThirty) {
+  // A winner whose second copy was refused first would find the other's bytes, and say it lost.
+  tuning_.hedged_bytes = 0;
   std::set<std::string> contested;
   EXPECT_THAT(Verdict([&](const Request& request, bool exists) {
                 const bool second = exists && request.body != "second" && request.body != "first" &&
