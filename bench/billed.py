@@ -21,11 +21,10 @@ ROOT = Path(__file__).resolve().parents[1]
 sys.path += [str(ROOT / "tests"), str(ROOT / "clients/python/src")]
 
 import varve  # noqa: E402
-from change_feed import serves  # noqa: E402
+from change_feed import serving  # noqa: E402
 from rig.blob_server import STORE, BlobServer, blob_server  # noqa: E402
 from rig.nodes import BINARY, LocalNode  # noqa: E402
 from rig.ports import Ports  # noqa: E402
-from rig.processes import wait_for  # noqa: E402
 
 HEADER_BYTES = 52  # Of IP and TCP, with timestamps.
 SOCKET = re.compile(r"(\S+) +(\S+) +users:\(\(\S+pid=(\d+).*bytes_received:(\d+).* segs_in:(\d+)")
@@ -34,19 +33,14 @@ SOCKET = re.compile(r"(\S+) +(\S+) +users:\(\(\S+pid=(\d+).*bytes_received:(\d+)
 @contextlib.contextmanager
 def cluster(directory: Path, count: int, cache_disk: str) -> Iterator[list[LocalNode]]:
     subprocess.run([BINARY, "init", "--store", STORE, "--retention", "1m"], check=True)
-    with contextlib.ExitStack() as stack:
-        ports = stack.enter_context(contextlib.closing(Ports()))
+    with contextlib.closing(Ports()) as ports:
         nodes = []
         for n in range(count):
             options = {"store": STORE, "zone": "abc"[n % 3], "threads": 1, "cache_disk": cache_disk}
             options |= {"cache_dir": directory / f"cache{n}", "log_dir": directory / f"log{n}"}
-            nodes.append(node := LocalNode(directory, f"n{n}", ports.take(), options))
-            node.launch()
-            assert node.process
-            stack.enter_context(node.process)
-            stack.callback(node.process.kill)
-        assert wait_for(lambda: all(map(serves, nodes)))
-        yield nodes
+            nodes.append(LocalNode(directory, f"n{n}", ports.take(), options))
+        with serving(nodes):
+            yield nodes
 
 
 def received(nodes: list[LocalNode]) -> dict[tuple[str, str, str], int]:

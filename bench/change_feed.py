@@ -32,23 +32,29 @@ def serves(node: LocalNode) -> bool:
 
 
 @contextlib.contextmanager
-def cluster(directory: Path, count: int) -> Iterator[list[LocalNode]]:
-    store = directory / "store"
-    subprocess.run([BINARY, "init", "--store", store, "--retention", "1h"], check=True)
+def serving(nodes: list[LocalNode]) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
-        ports = stack.enter_context(contextlib.closing(Ports()))
-        options = {"store": store, "cache_disk": 0, "threads": 2}
-        nodes = [
-            LocalNode(directory, f"n{n}", ports.take(), options | {"cache_dir": directory / str(n)})
-            for n in range(count)
-        ]
         for node in nodes:
             node.launch()
             assert node.process
             stack.enter_context(node.process)
             stack.callback(node.process.kill)
         assert wait_for(lambda: all(map(serves, nodes)))
-        yield nodes
+        yield
+
+
+@contextlib.contextmanager
+def cluster(directory: Path, count: int) -> Iterator[list[LocalNode]]:
+    store = directory / "store"
+    subprocess.run([BINARY, "init", "--store", store, "--retention", "1h"], check=True)
+    with contextlib.closing(Ports()) as ports:
+        options = {"store": store, "cache_disk": 0, "threads": 2}
+        nodes = [
+            LocalNode(directory, f"n{n}", ports.take(), options | {"cache_dir": directory / str(n)})
+            for n in range(count)
+        ]
+        with serving(nodes):
+            yield nodes
 
 
 def watch(address: str, seconds: float) -> list[float]:

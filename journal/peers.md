@@ -84,76 +84,7 @@ The harness and the peers' settings did not.
 | Durable writes | 72.7k (47.3k) | 37.4k (37.3k) | 21.7k (20.5k) | 15.9k (15.5k) | 8.88k (8.67k) | 22.2k (20.1k) |  |
 | Pipelined writes | 200k (174k) | 204k (190k) | 118k (72k) | 71.6k (68.7k) | 25.9k (23.5k) | 33.7k (21.4k) |  |
 
-## The third published figures
-
-They were taken at ebd2d63, with 4 GiB of memory cache and no disk cache, on an otherwise idle 32-core virtual machine (AMD EPYC), whose host has other tenants, with
-1 million rows. No answer was wrong in any run. **The runs last 2 s, and there are only three of each.**
-Varve's worst run was within 13% of its median, except in pipelined reads (21%) and the scan of keys
-(23%). So a gap of a few percent, between two systems or to a target, does not show which is ahead.
-The commit measured predates the windows on writes, which may slow pipelined writes, and the present
-read path. [The journal](holding-the-peak.md#beside-valkey) has a later comparison with Valkey alone.
-Varve trusted its clocks in both. With default clocks, `LATEST` reads with 7% writes ran at
-[1.2 to 1.5 times Valkey's rate](fresh-reads.md#a-distant-store-and-valkey).
-
-```
-bench/compare --seconds 2      # at commit ebd2d63; 14 minutes
-```
-
-| A second: median (worst) of 3 | varve | valkey | kvrocks | postgresql | mongodb | etcd | ceiling |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| Reads with 7% writes | 446k (425k) | 271k (235k) | 251k (230k) | 120k (97.4k) | 34.9k (34.6k) | 48.9k (48.8k) |  |
-| The same, LATEST | 367k (347k) |  |  |  |  |  |  |
-| Point reads, RECENT | 551k (502k) | 321k (320k) | 261k (236k) | 117k (108k) | 40.8k (40.4k) | 49.5k (45.4k) | 657k (635k) |
-| Point reads at a timestamp | 506k (482k) |  |  |  | 41.6k (36.1k) | 56.8k (51.7k) |  |
-| Point reads, LATEST | 502k (478k) |  |  |  |  |  |  |
-| Pipelined reads | 3.64M (2.86M) | 1.66M (1.52M) | 928k (818k) | 439k (392k) | 319k (304k) | 382k (345k) | 7.46M (7.01M) |
-| One scan | 1.75M (1.73M) | 436k (375k) | 243k (186k) | 607k (590k) | 458k (457k) | 317k (194k) |  |
-| One scan, keys only | 5.64M (4.35M) | 2.75M (2.02M) | 1.04M (855k) | 1.95M (1.88M) | 1.32M (1.27M) | 752k (621k) |  |
-| Durable writes | 91k (79.6k) | 38.9k (32.6k) | 19.1k (16.6k) | 14.4k (13k) | 8.37k (8.18k) | 22k (20.6k) |  |
-| Pipelined writes | 307k (298k) | 178k (157k) | 129k (80.2k) | 76.7k (68.2k) | 21.2k (16.8k) | 31.3k (11.6k) |  |
-
-A generator thread was up to 88% busy against Varve and 85% against the ceiling, so their true peaks may
-be higher. Against the peers none was over 59% busy. The search for the best connection count ends at 1,024.
-
-| Connections, busiest generator thread | varve | valkey | kvrocks | postgresql | mongodb | etcd | ceiling |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| Reads with 7% writes | 512, 60% | 1024, 33% | 1024, 37% | 32, 28% | 1024, 11% | 256, 17% |  |
-| The same, LATEST | 1024, 53% |  |  |  |  |  |  |
-| Point reads, RECENT | 1024, 88% | 128, 45% | 1024, 39% | 64, 28% | 128, 12% | 256, 16% | 512, 65% |
-| Point reads at a timestamp | 512, 62% |  |  |  | 128, 12% | 256, 16% |  |
-| Point reads, LATEST | 1024, 61% |  |  |  |  |  |  |
-| Pipelined reads | 256, 56% | 64, 24% | 1024, 14% | 16, 14% | 128, 9% | 64, 13% | 1024, 85% |
-| One scan | 1, 66% | 1, 30% | 1, 15% | 1, 44% | 1, 20% | 1, 59% |  |
-| One scan, keys only | 1, 74% | 1, 27% | 1, 14% | 1, 20% | 1, 23% | 1, 8% |  |
-| Durable writes | 256, 13% | 256, 8% | 256, 6% | 256, 4% | 256, 3% | 256, 10% |  |
-| Pipelined writes | 128, 7% | 1024, 4% | 1024, 3% | 32, 2% | 64, 1% | 16, 3% |  |
-
-### Targets
-
-Varve meets 11 of these 14 in the median, and 7 in its worst run. "Varve has" is its median, and its worst
-run, as a share of what the target needs. The two paces are extrapolated from 1 million rows in memory.
-
-| Workload | Target | Needs | Varve has | Verdict |
-| --- | --- | --- | --- | --- |
-| Reads with 7% writes | 2x the best peer (valkey) | 542k | 82% (78%) | **missed** |
-| Point reads, RECENT | 2x the best peer on disk (kvrocks) | 521k | 106% (96%) | met |
-| Point reads, RECENT | ahead of Valkey | 321k | 172% (157%) | met |
-| Point reads, RECENT | 80% of the ceiling | 525k | 105% (96%) | met |
-| Point reads at a timestamp | 2x the best peer on disk (kvrocks) | 521k | 97% (93%) | **missed** |
-| Point reads at a timestamp | ahead of Valkey | 321k | 158% (150%) | met |
-| Point reads at a timestamp | 80% of the ceiling | 525k | 96% (92%) | **missed** |
-| Point reads, LATEST | 80% of RECENT | 441k | 114% (108%) | met |
-| Pipelined reads | 2x the best peer (valkey) | 3.32M | 110% (86%) | met |
-| Durable writes | 2x the best peer (valkey) | 77.7k | 117% (102%) | met |
-| Pipelined writes | 250,000 a second | 250k | 123% (119%) | met |
-| One scan | 2x the best peer (postgresql) | 1.21M | 144% (142%) | met |
-| One scan | the pace of 10 million rows in 6 s | 1.67M | 105% (104%) | met |
-| One scan, keys only | the pace of 10 million rows in 2 s | 5.00M | 113% (87%) | met |
-
-The misses are all in unpipelined reads, where about four fifths of a node's time is the kernel's.
-[The journal](read-path.md#what-is-still-missed) has the profile.
-
-### The rounds behind them
+## The rounds behind [the third published figures](comparison-before-0.2.0.md)
 
 At ebd2d63, with 1 million rows and runs of 2 s. Thousands a second, in the order run.
 
