@@ -10,6 +10,7 @@ from harness import varve, wait_until
 from make_release_data import download
 from minio_server import BUCKET, running_minio
 from release_data import upload
+from s3_proxy import running_proxy
 from test_own_store import expect_exit, wait_until_noted
 
 
@@ -99,12 +100,15 @@ def test_a_short_copy_in_minio_is_told_by_the_leaders_note(own_minio, start_clus
 
 def test_a_short_copy_from_minio_is_told_by_its_mark(own_minio, start_cluster, tmp_path):
     varve("init", "--store", own_minio, "--checkpoint-interval=1h")
-    writer = start_cluster(1, store=own_minio).leader()
-    wait_until(lambda: writer.call("CHECKPOINT"), "the first checkpoint")
-    roots = tmp_path / "minio" / "data" / BUCKET / "db" / "roots"
-    wait_until(lambda: len(list(roots.iterdir())) > 3, "its root")
-    writer.call("SET", "k", "precious")
-    writer.kill()
+    with running_proxy() as proxy:
+        writer = start_cluster(1, store=own_minio).leader()
+        wait_until(lambda: writer.call("CHECKPOINT"), "the first checkpoint")
+        roots = tmp_path / "minio" / "data" / BUCKET / "db" / "roots"
+        wait_until(lambda: len(list(roots.iterdir())) > 3, "its root")
+        # A leader deletes a mark whose write it has sent twice, and the copy is to have this one.
+        proxy.answer("POST", "delete", 200, b"<DeleteResult/>")
+        writer.call("SET", "k", "precious")
+        writer.kill()
     copy = tmp_path / "copy"
 
     def is_copied():
