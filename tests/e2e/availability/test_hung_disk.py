@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from harness import STEADY_LEASE, varve, wait_until
+from harness import varve, wait_until
 
 
 @pytest.fixture(autouse=True)
@@ -46,8 +46,8 @@ def wait_until_the_disk_is_read(node, values):
     wait_until(hit, "a read from the disk")
 
 
-def start_with_a_filled_disk(start_cluster, **options):
-    cluster = start_cluster(**options)
+def start_with_a_filled_disk(start_cluster, nodes):
+    cluster = start_cluster(nodes=nodes)
     leader, values = cluster.leader(), write_run(cluster)
     wait_until(
         lambda: any(unit.stat().st_size > 300_000 for unit in leader.cache_dir.glob("units/*")),
@@ -57,7 +57,7 @@ def start_with_a_filled_disk(start_cluster, **options):
 
 
 def test_the_leader_goes_on_and_uses_its_disk_again(start_cluster):
-    cluster, leader, _ = start_with_a_filled_disk(start_cluster, nodes=2, lease=STEADY_LEASE)
+    cluster, leader, _ = start_with_a_filled_disk(start_cluster, nodes=2)
     flag = hang(leader)
     # Flushes wait for compaction once there are more than 16 runs.
     for _ in range(20):
