@@ -37,6 +37,16 @@ class Committer(Client):
         """Gives the timestamp, or None once no copy can commit."""
         command: list[Argument] = ["COMMIT", "TOKEN", token or self.unique()]
         command += ["MAXTS", self.insist("NOW") + _DEADLINE, *(word for op in ops for word in op)]
+        ts = self._settle(command)
+        if self.rng.random() < 0.05:
+            self.move()
+            if ts is None:
+                # A refusal holds only for its own copy, so this one may commit.
+                return self._settle(command)
+            self.ask(*command)
+        return ts
+
+    def _settle(self, command: list[Argument]) -> int | None:
         words: list[str | None] = []
         reply = None
 
@@ -45,14 +55,12 @@ class Committer(Client):
             reply = self.ask(*command)
             words.append(error_word(reply))
             in_doubt = {"UNKNOWN", CLOSED, SILENCE} & {*words}
-            refusals = () if in_doubt else ("CONFLICT", "ERR", "NOPERM")
-            return words[-1] in (None, "LATE", *refusals)
+            refusals = () if in_doubt else ("CONFLICT", "ERR")
+            # Every copy gets NOPERM, or none does.
+            return words[-1] in (None, "LATE", "NOPERM", *refusals)
 
         if not wait_for(settled):
             raise TimeoutError(f"{self.name} kept getting {reply}")
-        if self.rng.random() < 0.05:
-            self.move()
-            self.ask(*command)
         return None if words[-1] else reply
 
     def document(self) -> bytes:
