@@ -200,3 +200,5 @@ describes it as it is now.
 - [A model-made review of previews, tails and compaction on owners](review-of-previews.md)
 - [A model-made review of clones, backups, revert, indexes and PURGE](review-of-clones-and-backups.md)
 - [The reviewers' cases, run again](outside-cases.md)
+- [An audit of the new features](audit-of-the-new-features.md)
+- [A model-made review of the last changes](review-of-the-last-changes.md)

@@ -75,6 +75,23 @@ One ran out of its 3.5 s and got `LAGGING`, where its neighbours got `ERR`. The 
 
 Nothing was changed in that audit. It needs a machine on which nothing else writes.
 
+## After the last fix
+
+Five audits ran at once on 89a5232b, beside a sweep and the end of CI. That was too many: four MinIOs each synced the whole machine.
+
+| Seed | Audit | Outcome |
+| --- | --- | --- |
+| 929415214 | The features, on a directory | Kept |
+| 937411016 | The features, with deputies | Kept |
+| 870928186 | The features, on MinIO | Three checks broke, by the recorder's fault |
+| 271751919 | The features, with `durability deputies` | Stopped by hand, after the recorder had failed |
+| 181158795 | The rest, with `durability deputies` | Three answers of `STEPDOWN` and `CHECKPOINT` took 10 to 14 s, and the machine was too busy to judge the errors. Nothing was wrong or lost. |
+
+In 870928186 a commit got `CONFLICT`, and the recorder sent it once more, as it does with one in twenty. Another client had made the missing key by then, so that copy rightly committed, and every node was killed before its reply.
+The checker knew only of the refusal. With that one reply filled in from the feed, the whole record passes. The recorder now settles such a copy.
+
+In 271751919 a user's forbidden commit met a kill. The recorder then waited for `LATE`, which never comes before `NOPERM`. Its partner was left holding a pin, and so no `PURGE` could end. `NOPERM` is now final. No check changed.
+
 ## The two allowances for dates
 
 | The checker allows | The manual of dd5d5e05 said | Verdict |

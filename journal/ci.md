@@ -282,3 +282,21 @@ The test's limit was a day older than that design, and the test mostly looked be
 
 The 8 MiB now leave out the client's requests, so the whole may be 1.9 MiB more. By the code, the rest can reach about 7.6. In return the test waits until a reply has come and the node holds more than those requests, where it could look before any reply was made.
 Holding finished reads back from the reply was weighed and left: it would move the same bytes to another gauge.
+
+### Races found by reading
+
+Three model-made reviews read every test that uses a real clock, thread or socket, for a course of events in which a right product fails it. No assertion or bound changed.
+
+| Test | The course | Change | Reproduced |
+| --- | --- | --- | --- |
+| The benchmark and the demo | Two runs pick the same free ports before either listens. By estimate, 1 to 3% of CI's runs. | Each has a loopback of its own. | No |
+| Two benchmarks of a running cluster | A follower serves before `NODES` lists it. | They wait for the roster. | No |
+| A frozen or dead owner | The lead moves by chance. | A long lease | No |
+| A short copy that is told by its mark | The mark's write is sent twice, so the leader deletes it. [That gap is real](bugs/lost-tail-with-no-note.md). | A proxy holds the delete back. | With a delay |
+| Three tests of the S3 client's connections | A pause of 0.2 to 1 s sets off second copies, or looks like a silent address. | Those timers are off in these tests. | Two of them, with pauses |
+| Two tests of the trial | A second copy comes after the delete, or before the first. | The mock allows for the one, and the test sends no copies for the other. | No |
+
+The test of a leader's hung disk was given a long lease too, and that was taken back: it would have missed a stall of the leader that ends by itself.
+
+These suspects were left, for want of a fix that is as strict: a new node's share of bytes from its peers, a slow link that leaves 0.8 s to spare, tests of half-closed connections if the node stands still for 0.5 s,
+a deputy that is silent for 0.3 s in a stall of the store, the forgotten pin in a full store, and a crowd of large reads on a starved MinIO.

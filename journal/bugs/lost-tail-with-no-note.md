@@ -16,4 +16,7 @@ its last confirmed batch. A starting node judges it as it does its own note. No 
 **Why no fix can exist for the rest.** Put the whole store back to how it was before those records, and start a node with an empty disk. All that it can read is, byte for byte, what it would read had the
 leader been killed at that moment. There it must serve, so here it does too. Marks in a directory would catch the last second too, for a second sync in each commit. They would bring no write back, and were not built.
 
+**Marks do not always tell either.** A leader deletes a mark whose write it has sent twice. If a directory copy of a MinIO store lacks its last record, and that record's mark was one of those, `verify` passes.
+It was seen once, with that write delayed by 0.6 s, and has no test of its own.
+
 **Tests.** `test_new_node_refuses_a_shortened_log_until_the_loss_is_accepted`. `test_new_node_serves_no_old_value_if_the_last_moment_is_lost` is expected to fail.
