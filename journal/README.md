@@ -170,6 +170,7 @@ describes it as it is now.
 - [A leader that is short of CPU](starved-leader.md)
 - [The runs behind the sizes](sizing.md)
 - [The bill](the-bill.md)
+- [Clones, followed backups and feeds at the peak's writes](features-at-full-rate.md)
 
 ## Testing
 
