@@ -79,3 +79,5 @@ The same machines and the build with the priority, in three zones of five or six
 ## The peak hour under faults
 
 What does the final code do at the peak, in three zones, with faults in the second half? And do the faults keep their promises at a rate that this store can take? That needs the same machines again.
+
+The last run on those machines collapsed, with no fault and no zones. Was that their hosts, or the code since the run that failed 0.13%? One more set of machines repeats it, and both are reported.
