@@ -80,4 +80,42 @@ The same machines and the build with the priority, in three zones of five or six
 
 What does the final code do at the peak, in three zones, with faults in the second half? And do the faults keep their promises at a rate that this store can take? That needs the same machines again.
 
-The last run on those machines collapsed, with no fault and no zones. Was that their hosts, or the code since the run that failed 0.13%? One more set of machines repeats it, and both are reported.
+All runs are of 0deec819, as root, on a second set of such machines. Their floor had a p50 of 6.8 ms and a p99 of 99 before, and 20 and 614 after. So they were noisy and grew worse, and every run is void.
+**No answer of 110 million was wrong,** and each final scan found every acknowledged write. **The promises about failed requests and waits were not kept,** even at a quarter of the peak.
+
+Each run was timed for six minutes. At the peak the faults began after 173 s, and the store's disk fell to 1.9 GB free. Cells count only the nodes that were not struck, until the next fault.
+
+| Fault | A quarter: longest wait in s, failed reads, failed writes | The peak: the same, with failures in thousands |
+| --- | --- | --- |
+| None | 0.7, 0, 0 | 31, 773, 663 |
+| A follower's power | 2.8, 527, 0 | 14, 903, 433 |
+| A deputy paused for 3 s | 0.4, 0, 0 | 21, 285, 104 |
+| An empty disk | 3.7, 5,723, 0 | 15, 487, 227 |
+| The store stopped for 5 s | 4.6, 2,015, 17,755 | 14, 942, 362 |
+| The leader's power | 1.1, 0, 0 | 11, 486, 147 |
+| A zone of five cut off for 10 s | 0.4, 0, 14 | 16, 925, 63 |
+| Restarts in turn, with up to 10 s for `/readyz` | 3.5, 9,731, 0 | 13, 3,028, 1,257 |
+
+The peak overloaded these machines before any fault, so its column says little of each. Only six of its restarts fell within the run. At a quarter, four of the sixteen restarts failed reads elsewhere.
+The 14 writes failed on one node in one second, and were not traced. The zone held no leader at a quarter, and no rate was found at which every fault passes.
+
+## The peak with no faults, in every run with the priority
+
+The last run on the second set collapsed. Was that its hosts, or the code? A third set repeated it, with a floor of 10 and 139 before, and 8.7 and 59 after.
+
+| Machines, build | Zones | Timed | Withheld from the store, and from the worst node | Writes failed | Reads failed |
+| --- | --- | --- | --- | --- | --- |
+| First, just before 19223201 | None | 180 s | 6%, 24% | 0.13% | 2.1% |
+| Second, 0deec819 | Three | 170 s | 5%, 61% | 15% | 1.3% |
+| Second, later, on the store that those faults left | None | 118 s | 44%, 59% | 95% | 36% |
+| Third, 0deec819 | None | 120 s | 28%, 25% | 23% | 1.9% |
+
+No answer was wrong. The third row went on for a minute without the priority, and failed 93% of writes. In the last row, `LATEST` had a p50 of 67 ms, which is 6 to 8 times the floor's.
+
+**The priority cures one cause, and the peak is still not carried.** In the three worse runs the store's machine was nearly full. In the last two, its threads waited for a core longer than they ran, and a create of the log took 470 and 130 ms, against 22 in the first.
+That points to the hosts, but the first row's build and 0deec819 never ran on the same machines.
+
+**Overload seems to feed itself.** A node whose host starves it is late for its peers, who then ask the store too. In the collapse only 23% of reads were routed, against 83%, so nodes fetched far more from each other.
+By reading, a client stops routing to an owner that takes 2 s to answer, and the benchmark also to one that has shed a read. Neither was tested by itself.
+
+**Next:** a store that is not one small machine, and then another zone's owner before the store.

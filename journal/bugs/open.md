@@ -34,7 +34,8 @@ A C++ test whose name has `OpenBug` passes only while the bug's assertion fails.
 
 | What you would see | What to do | The test that is expected to fail |
 | --- | --- | --- |
-| Writes are refused while the leader is short of CPU, as when it serves its share of the peak's reads on 4 cores. It keeps the lead as long as it still answers. | Keep clients off the leader, as Varve's own do, and give it more cores. Send `STEPDOWN` if its machine is slow. | None: it takes a machine that is short of CPU |
+| [The loss of one owner](lost-owner-swamps-a-small-store.md) swamps a small store, and its zone refuses reads for 10 to 15 s. | Give the store more cores, or retry in another zone. | None: it takes a store that is short of CPU |
+| A leader that is [short of CPU](../starved-leader.md), as when it serves its share of the peak's reads on 4 cores, fails those reads. Without the right to raise its threads' priority, every node refuses writes too. It keeps the lead as long as it still answers. | Keep clients off the leader, as Varve's own do, and give it more cores. Send `STEPDOWN` if its machine is slow. | None: it takes a machine that is short of CPU |
 | `OVERLOADED` or `UNKNOWN` for some writes of a long bulk load, if the leader has 50 Mbit/s or less to the store. In simulation at 20 or less, there are refused reads and failovers too. | Give it a wider link, or load more slowly. | `NarrowStore.OpenBugMovesTheLeadAt20Megabits` |
 | No write of a value of 4 KiB or more is answered in time, if each request to MinIO takes about 0.7 s | Bring the store closer. | `OutOfTime.OpenBugFailsALargeValueOnASlowMinio` |
 | On a link to the store of 20 Mbit/s, a new cluster's first seconds carry as little as 60% of the later rate | Send the refused writes again. | `NarrowFromTheStart.OpenBugCarriesTooLittleAtFirstButKeepsTheLease` |
