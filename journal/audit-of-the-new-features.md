@@ -92,6 +92,16 @@ The checker knew only of the refusal. With that one reply filled in from the fee
 
 In 271751919 a user's forbidden commit met a kill. The recorder then waited for `LATE`, which never comes before `NOPERM`. Its partner was left holding a pin, and so no `PURGE` could end. `NOPERM` is now final. No check changed.
 
+Three then ran on 559aec83, whose program is the same. They had new seeds, an otherwise idle machine, and each a disk of its own in memory. Each kept every promise.
+
+| Seed | Audit | Requests |
+| --- | --- | --- |
+| 217475905 | The features, on MinIO | 61,350 |
+| 712949194 | The features, with `durability deputies` | 94,625 |
+| 396002606 | The rest, with `durability deputies` | 659,516 |
+
+That is the only pass of the last audit in six tries on these commits. The other five had a crowded machine and a real disk.
+
 ## The two allowances for dates
 
 | The checker allows | The manual of dd5d5e05 said | Verdict |

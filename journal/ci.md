@@ -300,3 +300,11 @@ The test of a leader's hung disk was given a long lease too, and that was taken 
 
 These suspects were left, for want of a fix that is as strict: a new node's share of bytes from its peers, a slow link that leaves 0.8 s to spare, tests of half-closed connections if the node stands still for 0.5 s,
 a deputy that is silent for 0.3 s in a stall of the store, the forgotten pin in a full store, and a crowd of large reads on a starved MinIO.
+
+### The runs since
+
+| Commit | Outcome | Seconds |
+| --- | --- | --- |
+| dd5d5e05 | One test failed: the wait for MinIO's healing | 1,661 |
+| 527a2706 | Two tests and the lint failed | 1,803 |
+| 72a658e3 | Passed, with the fourth phase. The load under the cluster tests was about 35, where it had been 130. | 1,922 |
