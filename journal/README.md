@@ -165,6 +165,7 @@ describes it as it is now.
 - [The comparison with peers, before 0.2.0](comparison-before-0.2.0.md)
 - [Beside the peers, on default settings](peers-on-defaults.md)
 - [What holds up reads at a far pickup](far-pickups.md)
+- [The main job on the final code](final-figures.md)
 - [The page of figures, as it stood at f1ebd51d](figures-at-f1ebd51d.md)
 - [Running on separate machines, and the figures at 8473f81c](running-on-separate-machines.md)
 - [A leader that is short of CPU](starved-leader.md)

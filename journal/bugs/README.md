@@ -5,6 +5,7 @@ the log", were models. [What is open](open.md) lists each open bug with its test
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
+| [One change feed of all keys falls behind the far peak](feed-falls-behind-the-far-peak.md) | open | none yet |
 | [The loss of one owner swamps a small store, and its zone refuses reads](lost-owner-swamps-a-small-store.md) | open | refusals on nodes that no fault struck, for 10 to 15 s. No answer was wrong. |
 | [Fresh seeds that fail since the durable panel](seeds-after-the-durable-panel.md) | mostly fixed. Six rare refusals are open. | none yet |
 | [Ages across a recovered tail were refused, and the clocks were blamed](recovered-tail-blames-the-clocks.md) | the error is fixed. The refusal stays, as a limit of `durability deputies`. | none |

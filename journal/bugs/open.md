@@ -53,6 +53,7 @@ A C++ test whose name has `OpenBug` passes only while the bug's assertion fails.
 
 | What you would see | What to do | The test that is expected to fail |
 | --- | --- | --- |
+| [One change feed of all keys](feed-falls-behind-the-far-peak.md) falls behind the peak on a distant store, and ends with `TOOOLD`. | Try several feeds by prefix, on nodes with spare CPU. | None: it takes the full benchmark |
 | Reads fail, and wait behind each other for many seconds, at nodes that are still `warming` their caches | Route by `/readyz`. | `OutOfTime.OpenBugFailsAReadAtANodeThatIsWarming` |
 | A follower that is cut off from the other nodes refuses some `RECENT` reads if MinIO is 0.3 s away, and all at 0.7 s | Route by `/readyz`. | `CutOffFollower.OpenBugRefusesRecentIfMinioIsDistant` |
 | `UNAVAILABLE` for one read of over about 7,000 uncached keys. On a store 0.5 s away, the first pinned read also gets it after compaction has removed the file that it needs. | Split the read, or retry. | `OutOfTime.OpenBugFailsAReadOfVeryManyUncachedKeys` |
