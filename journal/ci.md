@@ -308,3 +308,4 @@ a deputy that is silent for 0.3 s in a stall of the store, the forgotten pin in 
 | dd5d5e05 | One test failed: the wait for MinIO's healing | 1,661 |
 | 527a2706 | Two tests and the lint failed | 1,803 |
 | 72a658e3 | Passed, with the fourth phase. The load under the cluster tests was about 35, where it had been 130. | 1,922 |
+| ba655f71 | Passed, with 12,942 tests | 1,963 |

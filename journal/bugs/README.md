@@ -5,9 +5,10 @@ the log", were models. [What is open](open.md) lists each open bug with its test
 
 | Bug | State | Cost of the fix |
 | --- | --- | --- |
+| [With `durability deputies`, a date just before a crash of every node can be wrong](wrong-dates-before-a-crash-of-all-seats.md) | open | a wrong answer to a read by date. No write was lost, and no read at a timestamp was wrong. |
+| [Fresh seeds that fail since the durable panel](seeds-after-the-durable-panel.md) | mostly fixed. Twelve rare refusals and two wrong dates are open. | none yet |
 | [One change feed of all keys falls behind the far peak](feed-falls-behind-the-far-peak.md) | open | none yet |
 | [The loss of one owner swamps a small store, and its zone refuses reads](lost-owner-swamps-a-small-store.md) | open | refusals on nodes that no fault struck, for 10 to 15 s. No answer was wrong. |
-| [Fresh seeds that fail since the durable panel](seeds-after-the-durable-panel.md) | mostly fixed. Six rare refusals are open. | none yet |
 | [Ages across a recovered tail were refused, and the clocks were blamed](recovered-tail-blames-the-clocks.md) | the error is fixed. The refusal stays, as a limit of `durability deputies`. | none |
 | [Just after a stall of the store, an age gets ERR though the clocks are right](ages-refused-after-a-stall.md) | open | none yet |
 | [Dates are wrong while every clock is wrong together](all-clocks-wrong-together.md) | no fix can exist; the guarantees assume it away | New dates are refused while the store's clock is off the cluster's, even if it is the store that is wrong. |

@@ -5,6 +5,12 @@ A C++ test whose name has `OpenBug` passes only while the bug's assertion fails.
 
 ## Bugs
 
+### A wrong answer
+
+| What you would see | What to do | The test that is expected to fail |
+| --- | --- | --- |
+| With `durability deputies`, [a date just before a crash of every node](wrong-dates-before-a-crash-of-all-seats.md) lacks a write, or shows one too early | Read at a timestamp. | None: two seeds show it |
+
 ### The cluster stops
 
 | What you would see | What to do | The test that is expected to fail |
@@ -127,7 +133,7 @@ A C++ test whose name has `OpenBug` passes only while the bug's assertion fails.
 | What you would see | What to do | The test that is expected to fail |
 | --- | --- | --- |
 | [Several smaller refusals and needless failovers](smaller-refusals.md), and [a few failing seeds](three-fresh-seeds.md) of the simulator | Retry. | `test_leader_that_has_just_started_refuses_an_upgrade_too` |
-| [Five rare refusals](seeds-after-the-durable-panel.md) in the simulator | Retry. | None: a seed replays only on its own commit |
+| [Twelve rare refusals](seeds-after-the-durable-panel.md) in the simulator | Retry. | None: a seed replays only on its own commit |
 | Not reproduced, and with no test: a few waits of 4 to 6 s after failovers on separate machines, a [`LAGGING` for an age](ages-wait-for-evidence.md#what-is-left) after a freeze of the leader on a slow store, and one `UNKNOWN` for a write on a sound MinIO | Retry. | None: not reproduced |
 | In the simulator only, `UNKNOWN` for a write whose follower missed the leader's message, if the leader deletes that part of the log at once | Nothing: a real leader waits 10 s. | `DroppedPush.OpenBugLosesAVerdictIfTheLeaderCollectsAtOnce` |
 

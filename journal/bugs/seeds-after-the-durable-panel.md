@@ -1,6 +1,6 @@
 # Fresh seeds that fail since the durable panel
 
-State: mostly fixed. Five rare refusals are open.
+State: mostly fixed. Twelve rare refusals and two wrong dates are open.
 
 Cost: none yet
 
@@ -53,3 +53,18 @@ After the fixes, fresh seeds ran on the newest commit, from 4da2b2f9 to 8473f81c
 | `--failing-minio` | 5,400 | 6 |
 
 At 61c955f8 none of 18,000 more failed: 6,000 from 618209007, 8,000 with `--deputies` from 129952227, and 4,000 with `--durable` from 719393845.
+
+## 100,000 more
+
+These ran at 72a658e3, but for the first row, which ran at 527a2706. The code that the simulator runs is the same in both. Nine failed, none by a lost write, and all nine are open.
+
+| Option | First seed | Seeds | Failed |
+| --- | --- | --- | --- |
+| None | 410000001 | 24,000 | None |
+| None | 420000001 | 28,000 | None |
+| None | 450000001 | 18,000 | 450000919, 450000923 and 450006488 refuse a write as late, for more time than the clock had lost. 450001513 gives `LAGGING`, and 450004459 `UNKNOWN`, with no excuse. |
+| `--deputies` | 440000001 | 12,000 | None |
+| `--durable` | 430000001 | 12,000 | **430007131 and 430010389 [answer a date wrongly](wrong-dates-before-a-crash-of-all-seats.md).** 430001190 still gives `NOLEADER` after the faults have ended. |
+| `--failing-minio` | 460000001 | 6,000 | 460000456 gives `OVERLOADED` with no excuse. |
+
+The seven refusals were not traced.
